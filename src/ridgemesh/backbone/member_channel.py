@@ -58,6 +58,7 @@ class MessageType(IntEnum):
     GROUP = 14
     HEALTH = 15
     ALERT_COPY = 16
+    MESH_TIME = 30
     TRACE = 31
     RADIO = 32
     INCIDENT = 48  # Between coordinators. docs/internals/incident-log.md has the layouts.

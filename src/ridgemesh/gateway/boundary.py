@@ -30,7 +30,14 @@ from ridgemesh.gateway.paths.state_machine import PathStateMachine
 from ridgemesh.gateway.peers.attachments import Attachments
 from ridgemesh.gateway.peers.channel import PeerChannel
 from ridgemesh.gateway.peers.hold_queue import HoldQueue
-from ridgemesh.gateway.peers.messages import MEMBER_KINDS, Result, parse_attachment_batch, parse_delivery
+from ridgemesh.gateway.peers.messages import (
+    MEMBER_KINDS,
+    MESH_TIME_ANSWER,
+    MESH_TIME_QUERY,
+    Result,
+    parse_attachment_batch,
+    parse_delivery,
+)
 from ridgemesh.gateway.peers.replication import Replicator
 from ridgemesh.gateway.peers.routing import DeliveryRouter
 from ridgemesh.gateway.ports import NodePort
@@ -366,6 +373,12 @@ class Boundary:
             self._pacer.receive_message(sender.short_address, content, now_s)
         elif message_type == MessageType.TRACE and sender.role is Role.COORDINATOR:
             self._node.answer_trace_request(sender.short_address, content, now_s)
+        elif message_type == MessageType.MESH_TIME and sender.role is Role.COORDINATOR:
+            clock = self._radio.clock
+            fields = *MESH_TIME_QUERY.unpack(content), clock.timebase_id, clock.get_mesh_time_s(now_s)
+            channel.send_message(
+                sender.short_address, MessageType.MESH_TIME, MESH_TIME_ANSWER.pack(*fields), now_s
+            )
         elif message_type == MessageType.ALERT_COPY and sender.role is Role.COORDINATOR:
             with self._count_storage_errors():
                 self._alerts.receive_message(sender.short_address, content, now_s)

@@ -5,10 +5,14 @@ from typing import Protocol
 from ridgemesh.core.arena import Region
 from ridgemesh.core.radio_packet import Packet
 from ridgemesh.gateway.peers.channel import PeerChannel
+from ridgemesh.radio.clock import MeshClock
 
 
 class RadioPort(Protocol):
     """What a gateway uses of its radio network."""
+
+    @property
+    def clock(self) -> MeshClock: ...
 
     @property
     def is_dense(self) -> bool:

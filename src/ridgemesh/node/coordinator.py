@@ -1,5 +1,6 @@
 """The coordinator role: a backbone endpoint that is a member of the district."""
 
+import math
 from collections.abc import Mapping
 from typing import Any
 
@@ -10,19 +11,27 @@ from ridgemesh.core.arena import Arena
 from ridgemesh.core.errors import InputError
 from ridgemesh.core.radio_packet import RETRY_TIMEOUT_S, Packet, PacketKind
 from ridgemesh.crypto.roster import Role
-from ridgemesh.gateway.peers.messages import MEMBER_KINDS, parse_attachment_batch
+from ridgemesh.gateway.peers.messages import (
+    MEMBER_KINDS,
+    MESH_TIME_ANSWER,
+    MESH_TIME_QUERY,
+    parse_attachment_batch,
+)
 from ridgemesh.incident.alert_backup import AlertBackup
 from ridgemesh.incident.replica import Replica
 from ridgemesh.incident.shared_outbox import OutboxArbiter
 from ridgemesh.node.backbone_endpoint import BackboneEndpointNode
 from ridgemesh.node.context import NodeContext
+from ridgemesh.node.endpoint import MESH_READING_INTERVAL_S
 from ridgemesh.node.health.replicator import SNAPSHOT_REQUEST, HealthReplicator
 from ridgemesh.node.health.trace import Tracer
 from ridgemesh.node.member_transport import MemberTransport
 from ridgemesh.node.updates.backbone_distributor import BackboneDistributor
 from ridgemesh.node.updates.updater import MembershipUpdater
+from ridgemesh.radio.wire.routing_items import MESH_TIME_MAX_S
 
 _ATTACHMENT_QUERY_INTERVAL_S = 300.0
+_MESH_TIME_DELAY_MAX_S = 15.0
 
 
 class CoordinatorNode(BackboneEndpointNode):
@@ -63,6 +72,7 @@ class CoordinatorNode(BackboneEndpointNode):
             lambda: self.messenger.store.failure_count,
         )
         self._attachment_query_due_s = now_s
+        self._mesh_query_due_s = math.inf
         self._pacer = AnnouncePacer(self._session, self._channel, now_s)
         self._health = HealthReplicator(roster, short_address, now_s)
         self._tracer = Tracer(roster, short_address)
@@ -87,6 +97,7 @@ class CoordinatorNode(BackboneEndpointNode):
         return min(
             super().get_timer(),
             self._pacer.get_timer(),
+            self._mesh_query_due_s,
             self.replica.get_timer(),
             self._alert_backup.get_timer(),
             self._transport.dispatcher.timer_s,
@@ -97,6 +108,8 @@ class CoordinatorNode(BackboneEndpointNode):
     def handle_timer(self, now_s: float) -> None:
         self._session.handle_timer(now_s)
         self._pacer.handle_timer(now_s)
+        if now_s >= self._mesh_query_due_s:
+            self._query_mesh_time(now_s)
         self.replica.handle_timer(now_s)
         self._alert_backup.handle_timer(now_s)
         self._transport.release_replies(now_s)
@@ -154,6 +167,7 @@ class CoordinatorNode(BackboneEndpointNode):
     def _handle_ready(self, is_tunnel_restored: bool, now_s: float) -> None:
         super()._handle_ready(is_tunnel_restored, now_s)
         self._updates.handle_uplink_ready(now_s)
+        self._query_mesh_time(now_s)
         self._transport.dispatcher.repeat_packets(None, now_s)
         self.replica.handle_uplink_ready(now_s)
         self._alert_backup.handle_uplink_ready(now_s)
@@ -166,6 +180,18 @@ class CoordinatorNode(BackboneEndpointNode):
 
     def _get_outcome_delay_s(self, author: bytes, now_s: float) -> float:
         return self.replica.get_outcome_delay_s(author, now_s)
+
+    def _query_mesh_time(self, now_s: float) -> None:
+        self._mesh_query_due_s = math.inf
+        if self._session.is_ready and self.messenger.context.host:
+            self._mesh_query_due_s = now_s + MESH_READING_INTERVAL_S
+            query = MESH_TIME_QUERY.pack(now_s)
+            self._channel.send_to_members(self._list_gateways(), MessageType.MESH_TIME, query, now_s)
+
+    def _receive_mesh_time(self, content: bytes, now_s: float) -> None:
+        queried_at_s, timebase_id, mesh_time_s = MESH_TIME_ANSWER.unpack(content)
+        if 0 <= now_s - queried_at_s <= _MESH_TIME_DELAY_MAX_S and 0 <= mesh_time_s < MESH_TIME_MAX_S:
+            self.messenger.record_mesh_time(timebase_id, mesh_time_s, now_s)
 
     def _list_gateways(self) -> list[int]:
         return self._channel.roster.list_short_addresses(Role.GATEWAY)
@@ -195,6 +221,8 @@ class CoordinatorNode(BackboneEndpointNode):
             self._tracer.receive_result(message.sender.short_address, message.content, now_s)
         elif message.message_type == MessageType.ALERT_COPY and message.sender.role is Role.GATEWAY:
             self._alert_backup.receive_copy(message.content)
+        elif message.message_type == MessageType.MESH_TIME and message.sender.role is Role.GATEWAY:
+            self._receive_mesh_time(message.content, now_s)
         elif message.message_type == MessageType.INCIDENT:
             self.replica.receive_datagram(message.sender, message.content, now_s)
             self._transport.release_replies(now_s)

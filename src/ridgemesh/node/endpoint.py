@@ -13,6 +13,8 @@ if TYPE_CHECKING:
     from ridgemesh.messaging.model import MessageEvent
     from ridgemesh.messaging.network import NetworkProfile, PacketNetwork
 
+MESH_READING_INTERVAL_S = 60.0
+
 
 class EndpointNode(Node):
     """A handheld, coordinator or outsider. A call to `messenger` counts as a call to the node."""

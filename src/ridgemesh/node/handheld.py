@@ -11,7 +11,7 @@ from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.crypto.roster import MEMBER_COUNT_MAX
 from ridgemesh.messaging.network import RADIO_PROFILE
 from ridgemesh.node.context import NodeContext
-from ridgemesh.node.endpoint import EndpointNode, create_messenger
+from ridgemesh.node.endpoint import MESH_READING_INTERVAL_S, EndpointNode, create_messenger
 from ridgemesh.node.radio_node import RadioNode
 from ridgemesh.radio.translation import sign_announce
 from ridgemesh.radio.wire.proofs import parse_aggregate_proof
@@ -34,6 +34,8 @@ class HandheldNode(RadioNode, EndpointNode):
         self._get_utc_s = context.endpoint.get_utc_s
         self._emission_time_s = 0
         self._announced_s = -math.inf
+        self._timebase_id = self.radio.clock.timebase_id
+        self._mesh_reading_due_s = math.inf  # The node's own timebase ends with its process.
         self._announce_reply: Packet | None = None
         # From members that the roster lacks so far, each with its time of reception.
         self._unlisted_packets: deque[tuple[Packet, float]] = deque(maxlen=_UNLISTED_PACKET_COUNT_MAX)
@@ -54,6 +56,10 @@ class HandheldNode(RadioNode, EndpointNode):
         self.radio.receive_frame(frame, margin_db, now_s)
         if self.radio.route_change_count != route_change_count:
             self.messenger.handle_route_change(now_s)
+        clock = self.radio.clock
+        if clock.timebase_id != self._timebase_id or now_s >= self._mesh_reading_due_s:
+            self._timebase_id, self._mesh_reading_due_s = clock.timebase_id, now_s + MESH_READING_INTERVAL_S
+            self.messenger.record_mesh_time(clock.timebase_id, clock.get_mesh_time_s(now_s), now_s)
 
     def get_timer(self) -> float:
         radio_timer_s, messenger_timer_s = super().get_timer(), self.messenger.get_timer()

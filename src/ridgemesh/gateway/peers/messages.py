@@ -11,6 +11,8 @@ from ridgemesh.core.radio_packet import PAYLOAD_BYTES_MAX, Packet, PacketKind
 MEMBER_KINDS = (PacketKind.MESSAGE, PacketKind.PROOF)
 RECENT_OBSERVATION_S = 60.0
 RETRY_DELAY_MAX_S = 255
+MESH_TIME_QUERY = struct.Struct(">d")  # the coordinator's monotonic time
+MESH_TIME_ANSWER = struct.Struct(">d4sd")  # that time, timebase id, mesh time
 
 _RADIO_PACKET_HEADER = struct.Struct(">BHH?")  # kind, source, destination, is_emergency
 RADIO_PACKET_BYTES_MAX = _RADIO_PACKET_HEADER.size + PAYLOAD_BYTES_MAX
