@@ -286,6 +286,28 @@ def test_caltopo_feed_claims_its_lease_before_it_reports_a_fresh_fix_after_an_ol
     assert report_claims == [True]
 
 
+def test_delayed_fix_does_not_keep_a_standby_caltopo_feed_from_taking_over_a_fresh_one(monkeypatch):
+    network = MemberNetwork(3)
+    base, *members = network.endpoints
+    members[1].clock_error_s = -300
+    monkeypatch.setattr(time, "time", network.get_utc_s)
+    monkeypatch.setattr("ridgemesh.daemon.feeds.caltopo_feed.POLL_INTERVAL_S", 0)
+    take_lease = Mock(side_effect=[True, ConnectionResetError])
+
+    def acquire_feed(server_name, is_working):
+        if not members:
+            return take_lease()
+        members.pop(0).send_message(base, Location(46.5, 7.8))
+        network.advance_time(10)
+        return False
+
+    feed = CalTopoFeed("http://127.0.0.1:1", "KEY", base.messenger, Mock(acquire_feed=acquire_feed))
+    feed._exchange_request = Mock(return_value=200)
+    with suppress(ConnectionResetError):
+        asyncio.run(feed._report_positions())
+    assert feed.get_status()["sent_count"] == 1
+
+
 def test_delayed_fix_does_not_make_a_standby_caltopo_feed_forward(monkeypatch):
     network = MemberNetwork()
     base, member = network.endpoints

@@ -5,9 +5,11 @@ from collections import deque
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 
+from ridgemesh.crypto.roster import MEMBER_COUNT_MAX
 from ridgemesh.messaging.model import MessageEvent
 
-QUEUED_EVENT_COUNT_MAX = 256
+# All copies of a group message expire before any subscriber runs. Subscribers share the events' memory.
+QUEUED_EVENT_COUNT_MAX = 2 * MEMBER_COUNT_MAX
 
 
 class Subscription:

@@ -76,8 +76,9 @@ class CalTopoFeed:
     def _read_positions(self) -> None:
         """Every fix looks old to a fast clock that the server does not correct, so a peer must take over."""
         positions = {position for _, position in self._positions.read_positions().values()}
-        if self._known_positions is not None and (new_positions := positions - self._known_positions):
-            self._is_last_fix_old = not any(map(self._is_fresh, new_positions))
+        if self._known_positions is not None and positions - self._known_positions:
+            # Any member's fresh fix shows that the clock works, and this node may have to send it.
+            self._is_last_fix_old = not any(map(self._is_fresh, positions))
         self._known_positions = positions
 
     async def _synchronize_clock(self) -> None:
