@@ -11,13 +11,14 @@ from ridgemesh.core.errors import InputError, MalformedPacketError
 from ridgemesh.core.payloads import COMMAND_ADDRESS
 from ridgemesh.crypto.identity import generate_identity
 from ridgemesh.crypto.key_chain import KEY_EPOCH_MAX
-from ridgemesh.crypto.roster import MEMBER_COUNT_MAX, Role, Roster, create_member
+from ridgemesh.crypto.roster import MEMBER_COUNT_MAX, ProofKey, Role, Roster, create_member
 from ridgemesh.crypto.roster_changes import (
     KEY_REPLACEMENT,
     ROSTER_NUMBER_MAX,
     UPDATE_BYTES_MAX,
     apply_update,
     encode_addition,
+    encode_proof_key,
     encode_revocation,
     get_update,
     sign_change,
@@ -133,6 +134,35 @@ def test_revocation_that_the_merge_has_not_seen_is_not_undone():
     final = merge_rosters(AUTHORITY, merged, unseen).roster
     assert is_ancestor(merged, final) and final.get_member(3) is None and final.key_epoch == 3
     assert_roster_reaches(unseen, final)
+
+
+@pytest.mark.parametrize("is_revoked", [True, False])
+def test_merge_keeps_the_record_and_proof_key_of_a_revoked_or_dropped_member(is_revoked):
+    key = ProofKey(2, bytes(range(96)))
+    changes = (
+        create_addition(Role.HANDHELD, "new"),
+        encode_proof_key(key),
+        *[encode_revocation(2)] * is_revoked,
+    )
+    own = extend_roster(create_roster(1), *changes)
+    other = extend_roster(create_roster(1), create_addition(Role.HANDHELD, "other" if is_revoked else "NEW"))
+    merged = merge_rosters(AUTHORITY, own, other).roster
+    member = own.read_record(2)
+    assert merged.find_record(member.address) == member._replace(short_address=3, is_revoked=True)
+    assert merged.find_proof_key(3).public_key == key.public_key
+    assert not merged.has_revocation_since_key_replacement()
+    for roster in own, other:
+        assert_roster_reaches(roster, merged)
+
+
+@pytest.mark.parametrize("is_forked", [True, False])
+def test_merge_reports_the_device_that_a_revocation_by_call_sign_has_missed(is_forked):
+    own = extend_roster(create_roster(2), encode_revocation(1))
+    changes = *[KEY_REPLACEMENT] * is_forked, encode_revocation(1), create_addition(Role.HANDHELD, "h1")
+    other = extend_roster(create_roster(2), *changes)
+    result = merge_rosters(AUTHORITY, own, other)
+    assert result.replacement_members == [other.get_member(3)]
+    assert not merge_rosters(AUTHORITY, result.roster, own).replacement_members
 
 
 def test_call_sign_that_both_histories_issued_stays_unique():

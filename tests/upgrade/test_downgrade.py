@@ -5,6 +5,8 @@ from contextlib import ExitStack
 import pytest
 from support.process_district import ProcessDistrict, extract_release
 
+from ridgemesh.node.directory import load_node
+
 NAMES = "day", "night"
 
 
@@ -36,3 +38,22 @@ def test_backups_from_before_the_upgrade_run_in_the_earlier_release(tmp_path, co
         assert "night" in district.run_command("district", "list", district.directory)
         district.start_nodes(*NAMES)
         district.wait_for_status("day", message, "delivered")
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("commit", ["f8f1a7b", "5c3f3af"])
+def test_earlier_release_takes_the_revocations_and_keys_since_the_upgrade(tmp_path, commit):
+    with ExitStack() as resources:
+        old_environment = extract_release(commit, tmp_path / "old")
+        roster = "call sign,role\nday,coordinator\nfirst,handheld\nsecond,coordinator\n"
+        district = ProcessDistrict(tmp_path, resources, roster, environment=old_environment)
+        district.environment = None
+        for name in "first", "second":
+            district.run_command("district", "revoke", district.directory, name)
+
+        district.environment = old_environment
+        district.start_nodes("day")
+        district.run_command("publish", district.directory / "district.update", node="day")
+        membership = load_node(district.get_directory("day")).membership
+        assert [member.call_sign for member in membership.roster if not member.is_revoked] == ["day"]
+        assert (membership.key_epoch, membership.roster.get_command_key().generation) == (2, 1)

@@ -176,4 +176,9 @@ def merge_roster(directory: Path, roster_path: Path) -> None:
             f"{member.call_sign} was added in both histories. The device with address "
             f"{member.address.hex()} is no longer a member; add it under another call sign."
         )
+    for member in result.replacement_members:
+        click.echo(
+            f"{member.call_sign} is still a member, because the revocation applied to an earlier device. "
+            f"If the device with address {member.address.hex()} is lost, revoke the call sign again."
+        )
     _print_publish_step(district)

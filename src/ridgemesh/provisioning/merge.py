@@ -5,7 +5,7 @@ from functools import partial
 from typing import NamedTuple
 
 from ridgemesh.crypto.identity import Identity
-from ridgemesh.crypto.roster import Member, Roster
+from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES, Member, Roster
 from ridgemesh.crypto.roster_changes import (
     KEY_REPLACEMENT,
     encode_abandonment,
@@ -24,6 +24,7 @@ class MergeResult(NamedTuple):
     roster: Roster
     readded_members: list[Member]  # Added in the abandoned history. Their directories need the new roster.
     dropped_members: list[Member]  # Added there under a call sign that the continued history also issued.
+    replacement_members: list[Member]  # A revocation by call sign may have been meant for these.
 
 
 def is_ancestor(roster: Roster, descendant: Roster) -> bool:
@@ -46,10 +47,11 @@ def merge_rosters(authority: Identity, own: Roster, other: Roster) -> MergeResul
     It continues `other`, which comes from the field, unless an earlier merge has abandoned that history.
     """
     if is_included(own, other) or is_included(other, own):
-        return MergeResult(max(own, other, key=lambda roster: roster.number), [], [])
+        roster = max(own, other, key=lambda roster: roster.number)
+        return MergeResult(roster, [], [], _list_replacement_members(own, roster))
     was_merged = any(map(partial(verify_abandonment, other), own.list_abandonments()))
     continued, abandoned = (own, other) if was_merged else (other, own)
-    result = MergeResult(copy(continued), [], [])
+    result = MergeResult(copy(continued), [], [], [])
     roster = result.roster
 
     for member in abandoned:
@@ -57,9 +59,12 @@ def merge_rosters(authority: Identity, own: Roster, other: Roster) -> MergeResul
             sign_change(roster, authority, encode_revocation(match.short_address))
     call_signs = {normalize_name(member.call_sign) for member in roster if not member.is_revoked}
     for member in abandoned:
-        if member.is_revoked or roster.find_record(member.address):
+        if roster.find_record(member.address):
             continue
-        if normalize_name(member.call_sign) in call_signs:
+        if member.is_revoked:
+            _add_revoked_member(authority, roster, abandoned, member)
+        elif normalize_name(member.call_sign) in call_signs:
+            _add_revoked_member(authority, roster, abandoned, member)
             result.dropped_members.append(member)
         else:
             sign_change(roster, authority, encode_addition(member))
@@ -75,7 +80,25 @@ def merge_rosters(authority: Identity, own: Roster, other: Roster) -> MergeResul
     sign_command_key(roster, authority, max(generations, default=-1) + 1)
     for abandonment in _list_new_abandonments(authority, continued, abandoned):
         sign_change(roster, authority, encode_abandonment(abandonment))
+    for history in own, other:
+        result.replacement_members.extend(_list_replacement_members(history, roster))
     return result
+
+
+def _list_replacement_members(history: Roster, merged: Roster) -> list[Member]:
+    """Return the members of `merged` whose call signs `history` has only for other, revoked devices."""
+    call_signs = {normalize_name(member.call_sign) for member in history if member.is_revoked}
+    call_signs -= {normalize_name(member.call_sign) for member in history if not member.is_revoked}
+    return [m for m in merged if not m.is_revoked and normalize_name(m.call_sign) in call_signs]
+
+
+def _add_revoked_member(authority: Identity, roster: Roster, abandoned: Roster, member: Member) -> None:
+    """Keep the record and proof key that the stored messages, alerts and proofs of `member` need."""
+    if member.role in MEMBER_ENDPOINT_ROLES:
+        sign_change(roster, authority, encode_addition(member))
+        if key := abandoned.find_proof_key(member.short_address):
+            sign_change(roster, authority, encode_proof_key(key._replace(short_address=len(roster))))
+        sign_change(roster, authority, encode_revocation(len(roster)))
 
 
 def _list_new_abandonments(authority: Identity, continued: Roster, abandoned: Roster) -> list[bytes]:
