@@ -23,4 +23,4 @@
   Only a member with the new key vouches for the list. A captured one can have a neighbor refuse others until the roster arrives, but it can disrupt routing anyway. Handhelds and coordinators therefore ignore the list, except for their own grants.
   A signature of the authority for each revocation would need a new roster format.
 - **What remains.** Additions are as slow as before: 120 of the longest took 80 minutes to the second relay, and 149 at a 10% duty cycle, where their chunks use all of their share.
-  Revocations that are too many to list still wait for the roster.
+  Revocations that are too many to list still wait for the roster, which an expected failure shows.

@@ -7,4 +7,4 @@
   A roster in memory would exceed the state budget of a relay or gateway. These request an early grant instead, and so get the key and [refuse the revoked members](bug-17-21-large-update.md).
   On real processes, a gateway and a coordinator had a full file system. With 0.3.0 the handheld showed the order. With the fix it did not, also after a restart of that coordinator, and both saved the roster once they had space.
 - **Test.** `tests/provisioning/test_unsaved_revocation.py`, simulated.
-- **Cost.** A relay or gateway with a full disk still passes no roster on, and refuses added members.
+- **Open.** A relay or gateway with a full disk still passes no roster on, and refuses added members. The same file has the expected failure.

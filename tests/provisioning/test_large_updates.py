@@ -100,8 +100,12 @@ def test_revocation_overtakes_additions_at_every_relay(addition_count, delay_s, 
     assert not member.list_inbox_contents()
 
 
-def test_forty_revocations_overtake_additions():
-    simulation = create_district(links=None, relay_count=1, handheld_count=40, startup_s=0)
+LIST_IS_FULL = pytest.mark.xfail(strict=True, raises=AssertionError, reason="an early grant lists at most 42")
+
+
+@pytest.mark.parametrize("revocation_count", [42, pytest.param(43, marks=LIST_IS_FULL)])
+def test_dozens_of_revocations_overtake_additions(revocation_count):
+    simulation = create_district(links=None, relay_count=1, handheld_count=revocation_count, startup_s=0)
     for handheld in simulation.handhelds:
         simulation.crash_node(handheld)
     changes = [create_addition(Role.HANDHELD, f"new {index}") for index in range(40)]

@@ -97,3 +97,12 @@ def test_full_disk_on_the_path_cuts_off_only_the_revoked_handheld(name):
     assert_text_is_delivered(simulation, handheld, base)
     assert_text_is_delivered(simulation, base, handheld)
     assert lost.host.membership.key_epoch == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a roster exceeds a router's state budget")
+def test_relay_with_a_full_disk_passes_the_roster_on():
+    simulation = create_district()
+    simulation.relays[1].host.membership.store = FullDisk(None)
+    revoke_node(simulation, simulation.handhelds[1])
+    simulation.advance_time(900)
+    assert simulation.handhelds[0].host.membership.roster.number == 3
