@@ -138,6 +138,19 @@ def test_assignment_that_loses_to_an_unknown_one_is_outdated_and_can_be_repeated
         assert read_assignments(node.messenger.context)[rig.alpha.identity.address].notice.team == "South"
 
 
+def test_each_assignment_that_loses_is_reported(rig):
+    rig.night.clock_error_s = -300
+    rig.save_team(rig.day, "North", rig.alpha)
+    for name in "South", "West":
+        rig.night.database = open_database(":memory:")
+        rig.night.restart_messenger()
+        rig.save_team(rig.night, name, rig.alpha)
+        assert get_status(rig.night, rig.alpha) == "outdated"
+    for message in rig.alpha.store.list_inbox():  # As for duplicates.
+        TeamService(rig.alpha.messenger).report_newer_assignment(get_notice(message), rig.now_s)
+    assert len(rig.alpha.store.list_outbox()) == 2
+
+
 def test_second_callout_leaves_a_silent_team_overdue(rig):
     rig.alpha.is_online = False
     rig.send_callout(rig.day)
@@ -243,22 +256,22 @@ def test_timeline_has_one_event_for_a_resent_callout_and_for_each_answer(rig):
 
 
 @pytest.mark.parametrize(
-    "content",
+    ("content", "clock_error_s"),
     [
-        "Subject found",
+        ("Subject found", 5),
+        (Location(46.5, 7.5), 5),
         pytest.param(
-            Location(46.5, 7.5),
+            "Subject found",
+            0.5,
             marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="each coordinator keeps its time for a routine position",
+                strict=True, raises=AssertionError, reason="a difference of up to 1 s gets no log entry"
             ),
         ),
     ],
-    ids=["text", "position"],
+    ids=["text", "position", "subsecond"],
 )
-def test_coordinators_agree_on_the_time_of_a_reception(rig, content):
-    rig.night.clock_error_s = 5
+def test_coordinators_agree_on_the_time_of_a_reception(rig, content, clock_error_s):
+    rig.night.clock_error_s = clock_error_s
     rig.alpha.messenger.send_message(COMMAND_RECIPIENT, content, rig.now_s)
     rig.advance_time(10)
     exchange_logs(rig.day, rig.night)

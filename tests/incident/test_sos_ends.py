@@ -13,6 +13,7 @@ from ridgemesh.crypto.envelope import Label
 from ridgemesh.crypto.roster import Role
 from ridgemesh.daemon.feeds.cot_feed import CotFeed
 from ridgemesh.daemon.feeds.sources import FeedArbiter
+from ridgemesh.incident.alert_backup import compute_end_id
 from ridgemesh.incident.log_entries import MessageEntry
 from ridgemesh.incident.sos import SOS_EXPIRY_S, SosService
 from ridgemesh.messaging.delivery.records import MessageRecord, encode_record
@@ -195,7 +196,6 @@ def test_teammate_learns_of_a_closure(rig, is_restarted):
     assert list_states(rig.teammate) == list_states(rig.sender) == ["closed"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the sender forwards a closure")
 def test_teammate_learns_of_the_closure_of_a_destroyed_radios_sos(rig):
     notice_id = rig.alert_team()
     rig.base.is_online = True
@@ -254,3 +254,57 @@ def test_named_recipient_that_missed_the_cancellation_learns_of_it_when_it_ackno
     recipient.is_online = True
     rig.call_service(recipient, SosService.acknowledge_alert, notice_id)
     assert list_states(recipient) == ["cancelled"]
+
+
+@pytest.mark.parametrize("is_stale_copy_first", [False, True])
+@pytest.mark.parametrize("expected", ["cancelled", "closed"])
+def test_copy_at_a_gateway_that_was_off_does_not_reopen_an_sos(expected, is_stale_copy_first):
+    simulation = create_day_shift(gateway_count=2)
+    (day, night), sender = simulation.coordinators, simulation.handhelds[0]
+    notice_id = raise_alert(simulation, sender)
+    simulation.crash_node(simulation.gateways[1])
+    node, method = (
+        (day, SosService.close_alert) if expected == "closed" else (sender, SosService.cancel_alert)
+    )
+    call_node(node, method, SosService(node.node.messenger), notice_id)
+    simulation.advance_time(300)
+    for node in day, simulation.gateways[0]:
+        simulation.crash_node(node)
+    simulation.restart_node(simulation.gateways[is_stale_copy_first])
+    assert start_next_shift(simulation) == ["open"] * is_stale_copy_first
+    assert night.node.messenger.log.read_head().row_id == is_stale_copy_first
+    simulation.restart_node(simulation.gateways[not is_stale_copy_first])
+    simulation.advance_time(120)
+    assert list_states(night.node) == [expected]
+
+
+def test_end_under_an_earlier_command_key_is_ignored():
+    simulation = create_day_shift()
+    (day, night), sender = simulation.coordinators, simulation.handhelds[0]
+    notice_id, backup = raise_alert(simulation, sender), day.node._alert_backup
+    revoke_node(simulation, night, publisher=day)
+    simulation.advance_time(10)
+    plaintext = encode_record(MessageRecord(1, 1, True, Notice(NoticeKind.SOS_CANCEL, notice_id)))
+    body = MessageEntry(sender.address, [(bytes(32), COMMAND_RECIPIENT)], plaintext, 1.0).encode()
+    for key, expected in zip(reversed(backup._derive_keys()), ["open", "cancelled"], strict=True):
+        backup.receive_copy(compute_end_id(notice_id) + key.encrypt_envelope(body, Label.PROMPT))
+        assert list_states(day.node) == [expected]
+
+
+def test_teammates_proof_does_not_stand_for_the_senders(rig):
+    notice_id = rig.send_alert()
+    rig.sender.is_online = rig.sender.has_route = False
+    rig.call_service(rig.base, SosService.close_alert, notice_id)
+    rig.network.advance_time(SOS_EXPIRY_S)
+    rig.sender.is_online = rig.sender.has_route = True
+    rig.network.advance_time(300)
+    assert (list_states(rig.base), list_states(rig.teammate)) == (["open"], [])
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the sender knows its other recipients")
+def test_handheld_of_another_team_learns_of_the_closure_of_a_destroyed_radios_sos(rig):
+    notice_id = rig.send_alert(COMMAND_RECIPIENT, rig.neighbors[0])
+    rig.sender.is_online = False
+    rig.call_service(rig.base, SosService.close_alert, notice_id)
+    rig.network.advance_time(1800)
+    assert list_states(rig.neighbors[0]) == ["closed"]

@@ -230,3 +230,13 @@ def test_only_a_coordinator_closes_an_sos(network, sender, recipient):
     for endpoint in sender, recipient:
         with pytest.raises(InputError, match="only a coordinator"):
             call_service(endpoint, SosService.close_alert, notice_id)
+
+
+def test_route_change_that_repeats_nothing_starts_no_hold_down(network, sender):
+    sender.has_route = False
+    send_alert(sender)
+    sender.messenger.handle_route_change(network.now_s)
+    network.advance_time(20)
+    sender.has_route = True
+    network.advance_time(60)
+    assert count_emergencies_after_route_changes(network, sender, 1) == 2

@@ -5,13 +5,14 @@ is overloaded or the sender's battery is empty. `gateway/alert_cache.py` is the 
 """
 
 import math
-from collections import Counter
+from collections import Counter, OrderedDict
 from collections.abc import Callable
 from contextlib import suppress
 from hashlib import sha256
 from itertools import islice
 
-from ridgemesh.core.errors import MalformedPacketError, StorageError
+from ridgemesh.core.bounded import insert_bounded
+from ridgemesh.core.errors import MalformedPacketError, NotFoundError, StorageError
 from ridgemesh.core.sizes import NOTICE_ID_BYTES
 from ridgemesh.crypto.command_key import unwrap_command_keys
 from ridgemesh.crypto.envelope import TAG_BYTES, Label, MessageKey
@@ -27,6 +28,7 @@ from ridgemesh.messaging.delivery.records import encode_record, parse_message_re
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, Notice, NoticeKind, get_notice
 from ridgemesh.messaging.store.conversations import get_steady_time_s
 from ridgemesh.messaging.store.log_rows import list_bodies
+from ridgemesh.messaging.store.sos import list_ended_alert_ids
 
 REFRESH_INTERVAL_S = 60.0  # It repairs a lost datagram or a restarted gateway.
 
@@ -34,6 +36,8 @@ REFRESH_INTERVAL_S = 60.0  # It repairs a lost datagram or a restarted gateway.
 _REQUEST_DELAYS_S = (10.0, 30.0, 60.0, 60.0)
 _REQUEST_INTERVAL_S = 300.0  # Afterward, for a gateway that was off. It may also have missed a removal.
 _REMOVAL_COUNT = 3
+_END_KINDS = (NoticeKind.SOS_CANCEL, NoticeKind.SOS_CLOSE)
+_END_AGE_S_MAX = 8 * 3600  # Gateways have dropped the copy of an older end.
 _SENDER_ALERT_COUNT_MAX = 2  # So that one handheld cannot evict the others' alerts.
 _BODY_BYTES_MAX = DATA_BYTES_MAX - NOTICE_ID_BYTES - TAG_BYTES
 
@@ -47,15 +51,21 @@ def _fit_entry(body: bytes) -> bytes:
     return body
 
 
-def _is_alert_entry(body: bytes, notice_id: bytes) -> bool:
+def compute_end_id(notice_id: bytes) -> bytes:
+    """Return the id under which gateways keep the cancellation or closure of the SOS `notice_id`."""
+    return sha256(notice_id).digest()[:NOTICE_ID_BYTES]
+
+
+def _parse_notice(body: bytes) -> Notice | None:
+    """Return the notice of an entry that is a closure, or else is addressed to `command`."""
     match entry := parse_entry(body):
-        case MessageEntry(copies=[(_, recipient)]) if recipient == COMMAND_RECIPIENT:
+        case MessageEntry(copies=[(_, recipient)]):
             notice = parse_message_record(entry.plaintext).content
-            return isinstance(notice, Notice) and (notice.kind, notice.notice_id) == (
-                NoticeKind.SOS,
-                notice_id,
-            )
-    return False
+            if isinstance(notice, Notice) and (
+                recipient == COMMAND_RECIPIENT or notice.kind is NoticeKind.SOS_CLOSE
+            ):
+                return notice
+    return None
 
 
 class AlertBackup:
@@ -84,6 +94,7 @@ class AlertBackup:
         self._checked_at_s = now_s
         # For each alert that gateways may hold, how many removals are still to be sent once it has ended.
         self._removal_counts: dict[bytes, int] = {}
+        self._end_bodies: OrderedDict[bytes, bytes] = OrderedDict()  # From gateways, by notice id.
 
     def handle_uplink_ready(self, now_s: float) -> None:
         self._request_due_s = self._refresh_due_s = now_s
@@ -117,16 +128,41 @@ class AlertBackup:
     def receive_copy(self, content: bytes) -> None:
         """Merge the entry in a gateway's reply. After a `StorageError`, the next request tries again.
 
-        A revoked coordinator has the earlier keys, so no entry but an SOS is accepted.
+        A revoked coordinator has the earlier keys, so no entry but an SOS is accepted under those.
         """
         if self._replica.is_joining:  # A request follows.
             return
-        notice_id, envelope = content[:NOTICE_ID_BYTES], content[NOTICE_ID_BYTES:]
-        for body, _ in filter(None, (key.decrypt_envelope(envelope) for key in self._derive_keys())):
-            with suppress(StorageError, MalformedPacketError):
-                if _is_alert_entry(body, notice_id):
-                    self._replica.merge_entries([body])
-                    self._removal_counts[notice_id] = _REMOVAL_COUNT
+        copy_id, envelope = content[:NOTICE_ID_BYTES], content[NOTICE_ID_BYTES:]
+        for key_index, key in enumerate(self._derive_keys()):
+            if decrypted := key.decrypt_envelope(envelope):
+                with suppress(StorageError, MalformedPacketError):
+                    self._receive_entry(copy_id, decrypted[0], is_newest_key=key_index == 0)
+
+    def _receive_entry(self, copy_id: bytes, body: bytes, is_newest_key: bool) -> None:
+        """An end is merged only with its SOS, which another gateway may send before or after it."""
+        if (notice := _parse_notice(body)) is None:
+            return
+        notice_id = notice.notice_id
+        if notice.kind is NoticeKind.SOS and copy_id == notice_id:
+            self._replica.merge_entries(list(filter(None, [self._end_bodies.get(notice_id), body])))
+            self._removal_counts[notice_id] = _REMOVAL_COUNT
+        elif notice.kind in _END_KINDS and is_newest_key and copy_id == compute_end_id(notice_id):
+            insert_bounded(self._end_bodies, notice_id, body, ALERT_COUNT_MAX)
+            if notice_id in self._removal_counts:
+                self._replica.merge_entries([body])
+
+    def _send_end(self, notice_id: bytes, now_s: float) -> None:
+        """Store the end of an SOS, because a gateway that is off now will return with its copy."""
+        if end := SosService(self._messenger).get_alert(notice_id).end:
+            for body in list_bodies(self._context.store, [compute_message_key(end.message_id)]):
+                for key in self._derive_keys()[:1]:
+                    envelope = key.encrypt_envelope(body, Label.PROMPT)
+                    self._send_datagram(compute_end_id(notice_id) + envelope, now_s)
+
+    def _has_slots_for_ends(self, active_count: int) -> bool:
+        """An end must not evict the copy of an active SOS."""
+        oldest_s = self._context.clock.get_steady_s() - _END_AGE_S_MAX
+        return active_count + len(list_ended_alert_ids(self._context.store, oldest_s)) <= ALERT_COUNT_MAX // 2
 
     def _update_gateways(self, is_refresh_due: bool, now_s: float) -> None:
         """Send the changes since the last call, or everything if `is_refresh_due`."""
@@ -135,6 +171,9 @@ class AlertBackup:
             if notice_id not in bodies and (is_refresh_due or count == _REMOVAL_COUNT):
                 self._send_datagram(notice_id, now_s)
                 self._removal_counts[notice_id] = count - 1
+                if self._has_slots_for_ends(len(bodies)):
+                    with suppress(NotFoundError):  # The log may have rejected a gateway's copy.
+                        self._send_end(notice_id, now_s)
         self._removal_counts = {key: count for key, count in self._removal_counts.items() if count}
         due_ids = [key for key in reversed(bodies) if is_refresh_due or key not in self._removal_counts]
         if keys := self._derive_keys() if due_ids else []:

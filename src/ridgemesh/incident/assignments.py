@@ -4,6 +4,7 @@ A handheld belongs to the team of the newest notice that was addressed to it. A 
 version, so the result is the same for any order of arrival.
 """
 
+import math
 import struct
 from collections import defaultdict
 from typing import NamedTuple
@@ -12,6 +13,7 @@ from ridgemesh.crypto.roster import Member, Role
 from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, InboxMessage, Notice, OutboxMessage, get_notice
 from ridgemesh.messaging.store.teams import (
+    list_member_team_notices,
     list_received_team_notices,
     list_sent_team_notices,
     read_reported_notice_ids,
@@ -83,6 +85,27 @@ def list_teammates(context: MessagingContext) -> list[Member]:
     if own_member is None or not own_member.team:
         return []
     return [member for member in members.values() if member.team == own_member.team]
+
+
+def list_possible_teams(
+    context: MessagingContext, address: bytes, after_steady_s: float
+) -> list[list[bytes]]:
+    """At a coordinator, return each list of teammates that `address` may have had since `after_steady_s`.
+
+    That member may be revoked, and may have missed any notice that it has not proven.
+    """
+    member = context.roster.find_record(address) if context.roster else None
+    if member is None or member.role is not Role.HANDHELD:
+        return []
+    handhelds = (m for m in context.roster or () if m.role is Role.HANDHELD and not m.is_revoked)
+    roster_team = [m.address for m in handhelds if member.team and m.team == member.team]
+    teams = [roster_team]
+    for message in list_member_team_notices(context.store, address):
+        if (message.proven_at_s or math.inf) - message.clock_offset_s < after_steady_s:
+            teams.clear()
+        notice = get_notice(message)
+        teams.append(decode_members(context, notice) if notice.team else roster_team)
+    return [[other for other in team if other != address] for team in teams]
 
 
 def _read_sent_assignments(context: MessagingContext) -> dict[bytes, Assignment]:

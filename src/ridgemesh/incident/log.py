@@ -298,7 +298,7 @@ class IncidentLog:
             return
         record = parse_message_record(own_entry.plaintext)
         reception = ReceptionEntry(entry.copies[0][0], _select_nearest_time_s(times_s, record.created_at_s))
-        if (record.is_emergency or not is_position_report(record)) and self.append_entry(reception):
+        if self.append_entry(reception):
             self._apply_reception(reception)
 
     def _apply_reception(self, entry: ReceptionEntry) -> None:

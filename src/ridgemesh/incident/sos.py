@@ -5,7 +5,9 @@ from functools import partial
 from typing import NamedTuple
 
 from ridgemesh.core.errors import InputError, NotFoundError
+from ridgemesh.incident.assignments import list_possible_teams
 from ridgemesh.incident.sos_repeats import SOS_EXPIRY_S as SOS_EXPIRY_S
+from ridgemesh.incident.sos_repeats import TEAMMATE_COUNT_MAX
 from ridgemesh.incident.team_status import LastContact, list_last_contacts
 from ridgemesh.messaging.messenger import Messenger
 from ridgemesh.messaging.model import (
@@ -124,7 +126,7 @@ class SosService:
         if self._context.incident_log is None or isinstance(alert.message, OutboxMessage):
             raise InputError(f"only a coordinator that received SOS {notice_id.hex()} can close it")
         if alert.end is None:
-            self._send_answer(NoticeKind.SOS_CLOSE, alert.message, now_s)
+            self._send_closure(alert.message, now_s)
         return self.get_alert(notice_id)
 
     def cancel_alert(self, notice_id: bytes, now_s: float) -> SosAlert:
@@ -231,16 +233,36 @@ class SosService:
         store = self._store
         return [*list_sent_copies(store, kind, notice_id), *list_received_copies(store, kind, notice_id)]
 
-    def _send_answer(self, kind: NoticeKind, alert: InboxMessage, now_s: float) -> None:
+    def _send_answer(self, kind: NoticeKind, alert: InboxMessage, now_s: float) -> OutboxMessage:
         """The incident log tells the other coordinators, unless the SOS named its recipients."""
         recipients = [alert.sender]
         if self._context.incident_log and not alert.is_to_command:
             recipients += [member.address for member in self._context.list_other_coordinators()]
-        self._messenger.send_notice(
+        return self._messenger.send_notice(
             list(dict.fromkeys(recipients)),
             Notice(kind, get_notice(alert).notice_id),
             now_s,
             SOS_EXPIRY_S,
             is_emergency=kind is NoticeKind.SOS_ACK,
             is_shared=alert.is_to_command,
-        )
+        )[0]
+
+    def _send_closure(self, alert: InboxMessage, now_s: float) -> None:
+        """Also tell the sender's team, because a radio that is off or destroyed forwards nothing.
+
+        The sender's copy has a log entry of its own, which fits a gateway's slot.
+        """
+        with self._messenger.fanout.open_transaction():
+            closure = self._send_answer(NoticeKind.SOS_CLOSE, alert, now_s)
+            if alert.is_to_command:  # No other SOS goes to the team.
+                written_at_s = min(alert.created_at_s, alert.received_at_s) - alert.clock_offset_s
+                teams = list_possible_teams(self._context, alert.sender, written_at_s)
+                self._messenger.send_notice(
+                    sorted({address for team in teams for address in team[:TEAMMATE_COUNT_MAX]}),
+                    get_notice(closure),
+                    now_s,
+                    SOS_EXPIRY_S,
+                    is_emergency=False,
+                    original=closure,
+                    is_shared=True,
+                )

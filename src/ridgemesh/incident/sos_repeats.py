@@ -119,7 +119,7 @@ class SosRepeater:
         self._fanout = fanout
         self._alerts: dict[bytes, _Alert] = {}
         self._closure_records: OrderedDict[bytes, MessageRecord] = OrderedDict()  # By notice id.
-        self._hold_down_end_s = now_s
+        self._hold_down_end_s = self._route_changed_at_s = now_s
         for notice_id in list_own_alert_ids(self._store):
             self._add_alert(notice_id, now_s)
 
@@ -154,10 +154,11 @@ class SosRepeater:
         alerts = [alert for alert in self._alerts.values() if not (alert.is_acknowledged or alert.has_ended)]
         if not alerts or now_s < self._hold_down_end_s or not self._context.network.has_uplink:
             return
-        self._hold_down_end_s = now_s + _EXPEDITED_HOLD_DOWN_S
+        self._route_changed_at_s = now_s
         for alert in alerts[-_FULL_RATE_ALERT_COUNT:]:
             alert.expedited_count = _EXPEDITED_COUNT
-            alert.expedited_due_s = now_s + self._context.random.uniform(0, _EXPEDITED_WINDOW_S)
+            due_s = now_s + self._context.random.uniform(0, _EXPEDITED_WINDOW_S)
+            alert.expedited_due_s = min(alert.expedited_due_s, due_s)
             self.timer_s = min(self.timer_s, alert.due_s)
 
     def handle_timer(self, now_s: float) -> None:
@@ -213,6 +214,7 @@ class SosRepeater:
             or self._count_other_alerts(_BURST_DURATION_S) >= _BURST_ALERT_COUNT
         ):
             return
+        self._hold_down_end_s = self._route_changed_at_s + _EXPEDITED_HOLD_DOWN_S
         record = self._create_record(copies[0])
         for packet in self._members.create_repetition(COMMAND_RECIPIENT, record, alert.repeat_count):
             context.network.cancel_packet(packet)  # A routine copy may still be queued.

@@ -26,6 +26,7 @@ from ridgemesh.messaging.model import (
     OutboxMessage,
     get_notice,
 )
+from ridgemesh.messaging.store.conversations import get_steady_time_s
 from ridgemesh.messaging.store.notices import list_received_copies, list_sent_copies
 from ridgemesh.messaging.store.teams import get_newest_team_notice_id, list_failed_departures
 
@@ -118,7 +119,7 @@ class TeamService:
                 )
 
     def report_newer_assignment(self, notice: Notice, now_s: float) -> None:
-        """At a handheld, tell `command` once which notice prevails over the received `notice`."""
+        """At a handheld, tell `command` which notice prevails, once for each received `notice`."""
         context = self._context
         own_message = find_own_notice(context)
         received = list_received_copies(context.store, NoticeKind.TEAM, notice.notice_id)
@@ -127,7 +128,9 @@ class TeamService:
         own = get_notice(own_message)
         reports = list_sent_copies(context.store, NoticeKind.TEAM, own.notice_id)
         if (notice.team, notice.text) != (own.team, own.text) and all(
-            report.status is MessageStatus.FAILED for report in reports
+            report.status is MessageStatus.FAILED
+            or get_steady_time_s(report) < get_steady_time_s(received[0])
+            for report in reports
         ):
             self._send_notice([COMMAND_RECIPIENT], own, now_s)
 

@@ -42,3 +42,8 @@ def get_newest_team_notice_id(store: MessageStore) -> bytes:
     """Return the greatest id of a team notice in the outbox, or no bytes."""
     query = "SELECT coalesce(max(notice_id), x'') FROM outbox WHERE notice_kind = 'team'"
     return bytes(store.execute_statement(query)[0][0])
+
+
+def list_member_team_notices(store: MessageStore, recipient: bytes) -> list[OutboxMessage]:
+    """Return every team notice that was sent to `recipient`, oldest version first."""
+    return store.select_outbox("WHERE notice_kind = 'team' AND +recipient = ? ORDER BY notice_id", recipient)
