@@ -180,6 +180,13 @@ def test_delivered_order_to_a_new_member_is_never_reported_as_failed():
     assert [event.kind for event in observer.endpoint.events] == ["delivered"]
 
 
+def test_order_whose_proof_no_roster_verifies_does_not_stay_pending():
+    observer, order, bodies = create_observer_of_delivered_order()
+    observer.merge_entries(bodies)
+    observer.network.advance_time(order.expires_at_s - order.created_at_s + 610)
+    assert observer.endpoint.get_message_status(order) == "failed"
+
+
 def test_failure_that_was_stored_beside_a_logged_proof_is_corrected_at_the_start():
     observer, order, bodies = create_observer_of_delivered_order()
     observer.merge_entries(bodies)

@@ -16,6 +16,7 @@ from ridgemesh.daemon.feeds.sources import FeedArbiter
 from ridgemesh.incident.alert_backup import compute_end_id
 from ridgemesh.incident.log_entries import MessageEntry
 from ridgemesh.incident.sos import SOS_EXPIRY_S, SosService
+from ridgemesh.incident.team_changes import TeamService
 from ridgemesh.messaging.delivery.records import MessageRecord, encode_record
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, Location, Notice, NoticeKind, get_notice
 from ridgemesh.messaging.store.positions import Position
@@ -289,6 +290,24 @@ def test_end_under_an_earlier_command_key_is_ignored():
     for key, expected in zip(reversed(backup._derive_keys()), ["open", "cancelled"], strict=True):
         backup.receive_copy(compute_end_id(notice_id) + key.encrypt_envelope(body, Label.PROMPT))
         assert list_states(day.node) == [expected]
+
+
+@pytest.mark.parametrize("change", ["revocation", "new team"])
+def test_closure_reaches_the_team_that_the_sender_had(rig, change):
+    notice_id = rig.alert_team()
+    rig.base.is_online = True
+    rig.network.advance_time(120)
+    if change == "revocation":
+        rig.network.revoke_member(rig.sender)
+    else:
+        TeamService(rig.base.messenger).save_team(
+            "Medical", [rig.sender.identity.address], "", rig.network.now_s
+        )
+        rig.network.advance_time(30)
+    rig.sender.is_online = False
+    rig.call_service(rig.base, SosService.close_alert, notice_id)
+    assert list_states(rig.teammate) == ["closed"]
+    assert get_notice(rig.teammate.store.list_inbox()[0]).text == "SOS of member-0"
 
 
 def test_teammates_proof_does_not_stand_for_the_senders(rig):

@@ -1,13 +1,11 @@
 """Only a sender that has lost its order keys moves a message above those that its recipient has."""
 
-from contextlib import suppress
 from unittest.mock import Mock, patch
 
 import pytest
 from support.messaging import MemberNetwork
 
 from ridgemesh.cli.output import format_inbox_message
-from ridgemesh.core.errors import InputError
 from ridgemesh.core.radio_packet import PacketKind
 from ridgemesh.crypto.roster import Role
 from ridgemesh.daemon.api.mailbox import create_inbox_record
@@ -245,13 +243,15 @@ def test_sender_that_takes_an_order_status_for_a_query_gets_its_proof(network, s
     assert sender.get_message_status(message) == "delivered"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a submission refuses the node's own address")
 def test_failed_order_can_be_resent_at_its_recipient(network):
     base, post = network.endpoints[2:]
     base.has_route = False
     order = base.send_message(post, "Take over", expiry_s=60, is_private=False)
     network.advance_time(70)
     copy_log(base, post)
-    with suppress(InputError):
-        resend_message(post.messenger, post.store.get_outbox_message(order.message_id), network.now_s)
-    assert len(post.store.list_outbox()) == 2
+    resend_message(post.messenger, post.store.get_outbox_message(order.message_id), network.now_s)
+    network.advance_time(5)
+    assert [message.status for message in post.store.list_outbox()] == ["delivered", "failed"]
+    assert [message.content for message in post.store.list_inbox()] == ["Take over"]
+    copy_log(post, base)
+    assert [message.status for message in base.store.list_outbox()] == ["delivered", "failed"]

@@ -50,10 +50,13 @@ class IncidentMessenger(Messenger):
                 with suppress(StorageError):  # The members then read as outdated.
                     TeamService(self).renumber_members(now_s)
 
+    def get_shared_outbox(self) -> SharedOutbox:
+        assert self._shared_outbox is not None
+        return self._shared_outbox
+
     def merge_entries(self, bodies: list[bytes]) -> None:
         """Save encoded entries from another log, and report their new messages and outcomes."""
-        assert self._shared_outbox is not None
-        self._shared_outbox.merge_entries(bodies)
+        self.get_shared_outbox().merge_entries(bodies)
 
     def _handle_delivery_timers(self, now_s: float) -> None:
         if self._shared_outbox:

@@ -51,7 +51,7 @@ _LAG_S_MAX = 2.0  # A current log stays so while it fetches the latest change.
 # After a storage failure. A full disk fails again within this time, at a fetch or at the clock's checkpoint.
 _LEASE_HOLD_DOWN_S = 90.0
 _SAVE_HOLD_DOWN_S = 5.0
-_PAUSE_S_MIN = 10.0  # An announcement that is this late means that the process was stopped.
+_PAUSE_S_MIN = 10.0  # A timer that is this late means that the process was stopped.
 # A first reply takes up to this many times as long as the registration at the hub, which is a round trip.
 # The request, the reply and a challenge of each take six, and the seventh is a margin.
 _REPLY_ROUND_TRIP_COUNT = 7
@@ -92,6 +92,7 @@ class Replica:
         self._context = context
         self._roster = context.roster
         self._log = messenger.log
+        self._shared_outbox = messenger.get_shared_outbox()
         self._send_datagram = send_datagram
         self._server = BatchServer(self._log, self._send_message, is_uplink_congested)
         self._fetcher = BatchFetcher(self._log, self._send_message, self.merge_entries)
@@ -99,6 +100,7 @@ class Replica:
         self._failure_count, self._failed_at_s = 0, -math.inf  # Of the store.
         self._active_at_s = now_s
         self._rejoin_at_s = math.inf  # Finite after a pause, while datagrams may be hours old.
+        self._read_until_s = -math.inf  # After a shorter pause, in which an outcome may have arrived.
         self._announced = self._log.read_head()  # The last head that any coordinator announced.
         self._change_count = self._log.change_count
         self._log_checked_at_s = now_s
@@ -114,6 +116,7 @@ class Replica:
     def _start_join(self, reply_timeout_s: float, now_s: float) -> None:
         self._awaited_peers = set(self._list_peers())
         self._is_joining = bool(self._awaited_peers)
+        self._shared_outbox.record_handover(now_s)
         # The last message about a peer's log, and the last one after which nothing was left to fetch.
         self._heard_at_s = self._confirmed_at_s = -math.inf
         self._reply_deadline_s, self._join_deadline_s = now_s + reply_timeout_s, now_s + _JOIN_TIMEOUT_S
@@ -155,13 +158,21 @@ class Replica:
 
     def get_outcome_delay_s(self, author: bytes, now_s: float) -> float:
         """Return how long after its expiry a message of `author` can still get a timely proof from a peer."""
-        is_joining = self._is_joining or self._rejoin_at_s < math.inf
-        if is_joining or self._is_reply_expected(now_s) or not self._fetcher.is_idle:
+        self._detect_pause(now_s)
+        if self._is_joining or self._rejoin_at_s < math.inf or self._is_reply_expected(now_s):
             return math.inf
-        if self.leases.is_leased_to_peer(lease_id := self._get_lease_id(author), now_s):
-            lag_s = max(_LAG_S_MAX, _CHANGE_DELAY_RANGE_S[1] + self.commits.get_round_trip_s())
-            return lag_s + min(self.leases.get_clock_lead_s(lease_id), CLOCK_TOLERANCE_S)
-        return 0.0
+        is_leased_to_peer = self.leases.is_leased_to_peer(lease_id := self._get_lease_id(author), now_s)
+        if self._fetcher.is_idle and not (is_leased_to_peer or self.commits.online_peers):
+            return 0.0
+        if now_s < self._read_until_s:
+            return math.inf
+        # A fetch matters only if it was announced by the time of that proof's announcement.
+        delay_s = self._fetcher.measure_lag_s(now_s)
+        delay_s += max(_LAG_S_MAX, _CHANGE_DELAY_RANGE_S[1] + self.commits.get_round_trip_s())
+        if is_leased_to_peer:
+            return delay_s + min(self.leases.get_clock_lead_s(lease_id), CLOCK_TOLERANCE_S)
+        is_author = author == self._context.identity.address  # A peer's copy can expire later than its own.
+        return delay_s + (CLOCK_TOLERANCE_S if is_author else 0)
 
     def handle_uplink_connected(self, now_s: float) -> None:
         self._connected_at_s = now_s
@@ -298,12 +309,16 @@ class Replica:
     def _record_storage_failures(self, now_s: float) -> None:
         if self._failure_count != self._context.store.failure_count:
             self._failure_count, self._failed_at_s = self._context.store.failure_count, now_s
+            self._shared_outbox.record_handover(now_s + _LEASE_HOLD_DOWN_S)
 
     def _detect_pause(self, now_s: float) -> None:
         """Join again after a pause, in which a peer may have delivered this node's messages."""
-        if now_s > max(self._active_at_s, self._announce_at_s) + _PAUSE_S_MIN:
+        due_s = max(self._active_at_s, min(self._announce_at_s, self._shared_outbox.get_poll_timer()))
+        if now_s > due_s + _PAUSE_S_MIN:
             self._rejoin_at_s = now_s + _LAG_S_MAX
             self._request_replies(now_s)
+        elif now_s > due_s + _LAG_S_MAX:
+            self._read_until_s = now_s + _LAG_S_MAX
         self._active_at_s = now_s
 
     def _receive_lease_message(self, peer: int, message: LeaseClaim | LeaseClock, now_s: float) -> None:
@@ -328,7 +343,9 @@ class Replica:
             self._confirmed_at_s = self._heard_at_s
         is_first_fetch = not self._fetcher.is_idle and self._confirmed_at_s == -math.inf
         self._is_joining = now_s < self._join_deadline_s and (is_first_fetch or bool(self._awaited_peers))
-        if not self._is_joining and self._confirmed_at_s > -math.inf:
+        if self._is_joining:
+            self._shared_outbox.record_handover(now_s)
+        elif self._confirmed_at_s > -math.inf:
             self._join_deadline_s = -math.inf
 
     def _receive_announcement(self, peer: int, announcement: Announcement, now_s: float) -> None:

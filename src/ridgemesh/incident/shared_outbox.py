@@ -7,6 +7,8 @@ up, because another coordinator may have delivered them meanwhile.
 A message on standby fails at its expiry, or when its author is revoked. That failure is not logged, because
 every coordinator derives it, and a wrong clock must not stop the sender. A message whose logged proof needs a
 newer roster stays on standby until that roster arrives.
+
+A message that another coordinator may have sent fails only once that one's outcome has had time to arrive.
 """
 
 import math
@@ -20,12 +22,14 @@ from ridgemesh.core.errors import MalformedPacketError, StorageError
 from ridgemesh.incident.leases import CLOCK_TOLERANCE_S
 from ridgemesh.incident.log import IncidentLog
 from ridgemesh.messaging.context import MessagingContext
+from ridgemesh.messaging.delivery.flows import OutboxEntry
 from ridgemesh.messaging.delivery.member_sender import MemberSender
 from ridgemesh.messaging.delivery.outbox import STORAGE_RETRY_S, Outbox
 from ridgemesh.messaging.model import EventKind, MessageEvent, OutboxMessage
 from ridgemesh.messaging.network import POLL_INTERVAL_S
 
 _REPLAY_INTERVAL_S = 0.2  # Between two batches, so that the node stays responsive.
+_ROSTER_TIMEOUT_S = 600.0  # After this time past the expiry, a proof that no roster verifies is disregarded.
 
 
 class OutboxArbiter(NamedTuple):
@@ -63,6 +67,9 @@ class SharedOutbox:
         self._uncorrected_ids: set[bytes] = set()  # Their lifetimes still rest on this node's wall clock.
         self._clock_offsets_s: dict[bytes, dict[float, float]] = {}  # By author and creation time.
         self._leases: dict[bytes, bool | None] = {}  # By author: whether this node sends, or None if unknown.
+        self._handover_s = -math.inf  # A peer may have sent the own messages that were submitted until then.
+        self._roster_deadlines_s: dict[bytes, float] = {}  # Of expired messages with an unverifiable proof.
+        outbox.is_failure_deferred = self._is_failure_deferred
         self._synchronize_messages(now_s)
         for message in outbox.list_shared_messages():
             if message.author is None:  # A client may repeat a request that the last run did not answer.
@@ -71,6 +78,13 @@ class SharedOutbox:
     def get_timer(self) -> float:
         has_log_changed = self._change_count != self._log.change_count
         return self._checked_at_s if has_log_changed else min(self._poll_due_s, self._replay_due_s)
+
+    def get_poll_timer(self) -> float:
+        return self._poll_due_s
+
+    def record_handover(self, until_s: float) -> None:
+        """Note that a peer can have the lease of this node's messages until `until_s`."""
+        self._handover_s = max(self._handover_s, until_s)
 
     def handle_roster_change(self, now_s: float) -> None:
         self._is_roster_new, self._poll_due_s = True, now_s
@@ -100,6 +114,7 @@ class SharedOutbox:
             self._leases = leases
             for author in leases:
                 self._fail_standby_messages(author, now_s)
+            self._save_deferred_proofs(now_s)
             self._poll_due_s = now_s + POLL_INTERVAL_S if leases or self._is_roster_new else math.inf
 
     def _verify_outcomes(self) -> None:
@@ -182,19 +197,43 @@ class SharedOutbox:
             author, clocks_s, now_s
         )
 
+    def _is_failure_deferred(self, entry: OutboxEntry, now_s: float) -> bool:
+        if not entry.message.is_shared:
+            return False
+        # This call detects a pause, which moves `_handover_s`.
+        delay_s = self._arbiter.get_outcome_delay_s(self._context.get_author(entry.message), now_s)
+        is_only_sender = entry.message.author is None and entry.submitted_at_s > self._handover_s
+        return entry.expiry_s > now_s - delay_s and not is_only_sender
+
+    def _save_deferred_proofs(self, now_s: float) -> None:
+        proofs = self._outbox.deferred_proofs
+        for message_id in [key for key in proofs if not self._outbox.is_pending(key)]:
+            message = self._context.store.get_outbox_message(message_id)
+            if message and not message.proof:
+                self._outbox.complete_message(message_id, proofs[message_id], now_s)
+            del proofs[message_id]
+
+    def _is_roster_awaited(self, message_id: bytes, now_s: float) -> bool:
+        if message_id not in self._log.unverifiable_ids:
+            return False
+        return now_s < self._roster_deadlines_s.setdefault(message_id, now_s + _ROSTER_TIMEOUT_S)
+
     def _fail_standby_messages(self, author: bytes, now_s: float) -> None:
-        context, delay_s = self._context, self._arbiter.get_outcome_delay_s(author, now_s)
-        if self._leases[author] or delay_s == math.inf:
-            return
-        expired = self._outbox.list_standby_messages(
-            math.inf if context.is_revoked(author) else now_s - delay_s
-        )
+        context, outbox = self._context, self._outbox
+        for message in outbox.list_shared_messages() if context.is_revoked(author) else ():
+            if context.get_author(message) == author:
+                outbox.end_lifetime(message.message_id, now_s)
         message_ids = [
             message.message_id
-            for message in expired
-            if context.get_author(message) == author and message.message_id not in self._log.unverifiable_ids
+            for message in outbox.list_standby_messages(
+                now_s - self._arbiter.get_outcome_delay_s(author, now_s)
+            )
+            if context.get_author(message) == author
+            and not self._is_roster_awaited(message.message_id, now_s)
         ]
-        if not message_ids:
+        if self._leases[author] or not message_ids:
+            for message_id in message_ids:  # The outbox fails it, and logs that.
+                outbox.set_standby(message_id, False, now_s)
             return
         with context.store.open_transaction():
             failures = list(map(context.store.mark_failed, message_ids))

@@ -233,14 +233,16 @@ class SosService:
         store = self._store
         return [*list_sent_copies(store, kind, notice_id), *list_received_copies(store, kind, notice_id)]
 
-    def _send_answer(self, kind: NoticeKind, alert: InboxMessage, now_s: float) -> OutboxMessage:
+    def _send_answer(
+        self, kind: NoticeKind, alert: InboxMessage, now_s: float, text: str = ""
+    ) -> OutboxMessage:
         """The incident log tells the other coordinators, unless the SOS named its recipients."""
         recipients = [alert.sender]
         if self._context.incident_log and not alert.is_to_command:
             recipients += [member.address for member in self._context.list_other_coordinators()]
         return self._messenger.send_notice(
             list(dict.fromkeys(recipients)),
-            Notice(kind, get_notice(alert).notice_id),
+            Notice(kind, get_notice(alert).notice_id, text),
             now_s,
             SOS_EXPIRY_S,
             is_emergency=kind is NoticeKind.SOS_ACK,
@@ -252,17 +254,14 @@ class SosService:
 
         The sender's copy has a log entry of its own, which fits a gateway's slot.
         """
+        context, text = self._context, ""
+        written_at_s = min(alert.created_at_s, alert.received_at_s) - alert.clock_offset_s
+        teams = list_possible_teams(context, alert.sender, written_at_s) if alert.is_to_command else []
+        teammates = sorted({address for team in teams for address in team[:TEAMMATE_COUNT_MAX]})
+        if teammates and context.roster and (sender := context.roster.find_record(alert.sender)):
+            text = f"SOS of {sender.call_sign}"  # A teammate may never have had it, or may have its own.
         with self._messenger.fanout.open_transaction():
-            closure = self._send_answer(NoticeKind.SOS_CLOSE, alert, now_s)
-            if alert.is_to_command:  # No other SOS goes to the team.
-                written_at_s = min(alert.created_at_s, alert.received_at_s) - alert.clock_offset_s
-                teams = list_possible_teams(self._context, alert.sender, written_at_s)
-                self._messenger.send_notice(
-                    sorted({address for team in teams for address in team[:TEAMMATE_COUNT_MAX]}),
-                    get_notice(closure),
-                    now_s,
-                    SOS_EXPIRY_S,
-                    is_emergency=False,
-                    original=closure,
-                    is_shared=True,
-                )
+            closure = self._send_answer(NoticeKind.SOS_CLOSE, alert, now_s, text)
+            self._messenger.send_notice(
+                teammates, get_notice(closure), now_s, SOS_EXPIRY_S, False, original=closure, is_shared=True
+            )

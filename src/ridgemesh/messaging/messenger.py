@@ -110,7 +110,8 @@ class Messenger:
         Raises `InputError` for an invalid argument, and `StorageError` if the message was not saved.
         """
         self._check_membership()
-        is_lxmf = not self._is_own_marker(recipient, content) and self._validate_recipient(recipient)
+        is_local = self._is_own_marker(recipient, content) or self._is_resend_to_self(recipient, original)
+        is_lxmf = not is_local and self._validate_recipient(recipient)
         if is_lxmf and isinstance(content, Marker):
             content = _describe_point(content.location, content.kind.capitalize(), content.text)
         if isinstance(content, str | Marker):
@@ -169,6 +170,7 @@ class Messenger:
         for recipient in recipients:
             # A member that was revoked during an SOS must not block its acknowledgement or cancellation.
             is_exempt = self.context.is_revoked(recipient) or self._can_await_coordinator(recipient, notice)
+            is_exempt |= self._is_resend_to_self(recipient, original)
             if not is_exempt and self._validate_recipient(recipient):
                 raise InputError(
                     f"recipient {recipient.hex()} is outside the roster and can get only messages"
@@ -327,6 +329,10 @@ class Messenger:
         is_removal = isinstance(content, Notice) and content.kind is NoticeKind.MARKER_REMOVAL
         is_logged = recipient == COMMAND_RECIPIENT and self.context.incident_log is not None
         return is_logged and (is_removal or isinstance(content, Marker))
+
+    def _is_resend_to_self(self, recipient: bytes, original: OutboxMessage | None) -> bool:
+        """The shared outbox delivers another coordinator's order to this one without the network."""
+        return original is not None and original.is_shared and recipient == self.context.identity.address
 
     def _can_await_coordinator(self, recipient: bytes, notice: Notice) -> bool:
         """While the roster has no coordinator, a handheld's SOS to `command` still alerts those nearby."""

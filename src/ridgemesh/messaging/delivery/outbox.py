@@ -11,6 +11,7 @@ A message that another coordinator sends is on standby: it has no attempts, and 
 import heapq
 import math
 from collections import Counter
+from collections.abc import Callable
 from contextlib import suppress
 from typing import Any
 
@@ -76,6 +77,9 @@ class Outbox:
         self._started_at_s = now_s
         self.needs_attachments = False  # A group's copies wait for members of unknown presence.
         self.has_waiting_copies = False  # At the last dispatch.
+        # Of an expired entry and the time: whether another coordinator may yet report a timely proof.
+        self.is_failure_deferred: Callable[[OutboxEntry, float], bool] = lambda entry, now_s: False
+        self.deferred_proofs: dict[bytes, StoredProof] = {}  # The late proofs of such entries, by message id.
         self._is_clock_confirmed = False
         self._confirmed_offset_s = 0.0
         self._timer_s = self._dispatch_at_s = math.inf
@@ -119,6 +123,11 @@ class Outbox:
         else:
             heapq.heappush(self._expiry_heap, (entry.expiry_s, message_id))
             self._release_entry(entry, now_s)
+
+    def end_lifetime(self, message_id: bytes, now_s: float) -> None:
+        """Put a pending message on standby as expired, so that any further proof is late."""
+        self.set_standby(message_id, True, now_s)
+        self._entries[message_id].expiry_s = min(self._entries[message_id].expiry_s, now_s)
 
     def update_message(self, message: OutboxMessage, now_s: float) -> None:
         """Measure the lifetime of the pending `message` again, because its stored times have changed."""
@@ -195,6 +204,9 @@ class Outbox:
         """Store `proof` and report the outcome, unless the message has expired."""
         self._expire_messages(now_s)
         context, entry = self._context, self._entries.get(message_id)
+        if entry and entry.expiry_s <= now_s and self.is_failure_deferred(entry, now_s):
+            self.deferred_proofs[message_id] = proof
+            return
         with context.store.open_transaction():
             if entry and entry.is_standby and entry.expiry_s <= now_s:
                 context.store.mark_failed(message_id)
@@ -558,7 +570,10 @@ class Outbox:
         while heap and (heap[0][0] <= now_s or heap[0][1] not in self._entries):
             entry = self._entries.get(heapq.heappop(heap)[1])
             if entry and not entry.is_standby and entry.expiry_s <= now_s:
-                message_ids[entry.message.message_id] = None
+                if self.is_failure_deferred(entry, now_s):
+                    self._suspend_entry(entry, PendingReason.STANDBY, now_s)
+                else:
+                    message_ids[entry.message.message_id] = None
         if not message_ids:
             return
         try:
