@@ -10,7 +10,12 @@ from pathlib import Path
 from ridgemesh.core.errors import StorageError
 from ridgemesh.crypto.roster import Roster
 from ridgemesh.incident.log import IncidentLog
-from ridgemesh.messaging.store.damage import can_defer_check, has_invalid_rows, has_structural_damage
+from ridgemesh.messaging.store.damage import (
+    can_defer_check,
+    has_invalid_rows,
+    has_structural_damage,
+    is_damage,
+)
 from ridgemesh.messaging.store.database import (
     DatabaseError,
     checkpoint_log,
@@ -84,8 +89,13 @@ def _is_damaged(path: Path) -> bool:
     with closing(connect_database(path)) as database:
         if has_structural_damage(database):
             return True
-    with closing(open_database(path)) as database:
-        return has_invalid_rows(database)
+    try:
+        with closing(open_database(path)) as database:
+            return has_invalid_rows(database)
+    except StorageError as error:  # A migration cannot compute the checksum of a text that is not UTF-8.
+        if isinstance(error.__cause__, DatabaseError) and is_damage(error):
+            return True
+        raise
 
 
 def _list_files(path: Path) -> list[Path]:

@@ -12,7 +12,7 @@ from ridgemesh.incident.log import IncidentLog
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, Location, Notice, NoticeKind
 from ridgemesh.messaging.store.contacts import list_last_confirmations
 from ridgemesh.messaging.store.database import open_database
-from ridgemesh.messaging.store.logged_contacts import list_logged_contacts
+from ridgemesh.messaging.store.logged_contacts import LoggedContact, list_logged_contacts, save_logged_contact
 from ridgemesh.messaging.store.messages import LOST_MESSAGE_TEXT, EncodedMessage, MessageStore
 from ridgemesh.messaging.store.positions import find_last_sent_fix, list_newest_positions
 from ridgemesh.messaging.store.timeline import generate_timeline_rows
@@ -145,11 +145,11 @@ def test_position_that_cannot_be_corrected_is_no_fix(tmp_path, network, sender, 
 def test_recovery_keeps_the_contacts_that_have_no_inbox_row(tmp_path, network, sender, recipient, page_name):
     sender.send_message(recipient, "Search the north gully")
     network.advance_time(30)
-    sender.database.execute("INSERT INTO logged_contacts VALUES (x'01', 1, 2, 3)")
+    save_logged_contact(sender.store, LoggedContact(b"\1", 1, 2, 3))
     expected = list_last_confirmations(sender.store)
     reboot_from_file(sender, tmp_path, edit_root_page(sender, page_name, lambda _: bytes(PAGE_BYTES)))
     assert list_last_confirmations(sender.store) == expected != []
-    assert sender.database.execute("SELECT * FROM logged_contacts").fetchall() == [(b"\1", 1, 2, 3)]
+    assert list_logged_contacts(sender.store) == [(b"\1", 1, 2, 3)]
 
 
 @pytest.mark.parametrize("mask", [1, 3])

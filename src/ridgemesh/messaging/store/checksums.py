@@ -12,7 +12,7 @@ MESSAGE_CHECKSUM_SQL = (
     "compute_message_checksum(CAST(text AS BLOB), CAST(lat AS REAL), CAST(lon AS REAL),"
     " CAST(altitude_m AS REAL), CAST(accuracy_m AS REAL))"
 )
-# Positions and log entries that were saved before schema 5 have no checksum.
+# Until the migration to schema 7, positions and log entries from before schema 5 have no checksum.
 HAS_MESSAGE_MISMATCH_SQL = f"iif(checksum IS NULL, 0, checksum != {MESSAGE_CHECKSUM_SQL})"
 HAS_LOG_MISMATCH_SQL = "iif(checksum IS NULL OR body = x'', 0, checksum != crc32(CAST(body AS BLOB)))"
 HAS_CLOCK_MISMATCH_SQL = "row_checksum != compute_row_checksum(boot_origin_s, boot_start_s, steady_s)"
@@ -24,7 +24,7 @@ _COMMON_COLUMNS = (
     " is_emergency is_point author"
 )
 # What `row_checksum` covers: each stored column of schema 6 but `row_id` and `CHECKED_COLUMNS`. Triggers keep
-# it current, and rows of an earlier schema have none. These lists are part of the stored format.
+# it current, and schema 7 adds it to older rows. These lists are part of the stored format.
 ROW_CHECKSUM_COLUMNS = {
     "inbox": (
         f"{_COMMON_COLUMNS} sender received_at_s is_to_command is_prompt assigned_order_key"
@@ -36,6 +36,25 @@ ROW_CHECKSUM_COLUMNS = {
         " key_generation is_shared request_hash command_salt"
     ).split(),
 }
+# The same for every column of the other tables, from schema 7 on. No row of these may lack its checksum.
+AUXILIARY_CHECKSUM_COLUMNS = {
+    table: names.split()
+    for table, names in {
+        "contacts": "address heard_at_s heard_offset_s received_steady_s received_by_s confirmed_at_s"
+        " confirmed_offset_s position_row_id is_contacted",
+        "conversations": "address is_shared active_at_s read_row_id unread_count",
+        "counters": "name value",
+        "fanouts": "notice_id plaintext recipients created_at_s expiry_s clock_offset_s",
+        "incidents": "incident_id name opened_at_s opened_by closed_at_s closed_by archived_at_s",
+        "logged_contacts": "address heard_at_s merged_at_s merged_offset_s",
+        "lxmf_attempts": "packet_hash message_id token_mode remaining_part_count",
+        "outsider_usage": "period account used_bytes",
+        "peers": "address public_key ratchet emitted_at_s fetched_at_s token_mode display_name stamp_cost",
+        "sent_notices": "first_row_id notice_kind notice_id",
+        "urgent_messages": "row_id",
+    }.items()
+}
+CHECKSUM_COLUMNS_BY_TABLE = ROW_CHECKSUM_COLUMNS | AUXILIARY_CHECKSUM_COLUMNS
 
 _POSITION = struct.Struct("<4d")
 
@@ -49,11 +68,13 @@ def compute_row_checksum(*values: object) -> int:
 
 def format_row_checksum_sql(table: str, prefix: str = "") -> str:
     """Return the SQL that computes `row_checksum` in `table`. `prefix` qualifies each column."""
-    return f"compute_row_checksum({', '.join(prefix + name for name in ROW_CHECKSUM_COLUMNS[table])})"
+    return f"compute_row_checksum({', '.join(prefix + name for name in CHECKSUM_COLUMNS_BY_TABLE[table])})"
 
 
 def format_row_mismatch_sql(table: str) -> str:
-    return f"iif(row_checksum IS NULL, 0, row_checksum != {format_row_checksum_sql(table)})"
+    if table in AUXILIARY_CHECKSUM_COLUMNS:
+        return f"row_checksum IS NOT {format_row_checksum_sql(table)}"
+    return f"iif({table}.row_checksum IS NULL, 0, {table}.row_checksum != {format_row_checksum_sql(table)})"
 
 
 def format_checksum_column(table: str) -> str:

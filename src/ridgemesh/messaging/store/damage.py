@@ -11,6 +11,7 @@ from ridgemesh.core.errors import StorageError
 from ridgemesh.messaging.delivery.records import ORDER_KEY_COUNT, parse_message_record
 from ridgemesh.messaging.model import Content
 from ridgemesh.messaging.store.checksums import (
+    AUXILIARY_CHECKSUM_COLUMNS,
     HAS_CLOCK_MISMATCH_SQL,
     HAS_LOG_MISMATCH_SQL,
     HAS_MESSAGE_MISMATCH_SQL,
@@ -169,6 +170,9 @@ def has_invalid_rows(database: sqlite3.Connection, conditions: Mapping[str, str]
         clauses = list_mistyped_row_clauses(database, conditions)
         clauses.append(
             f"FROM incident_log WHERE {conditions.get('incident_log', 1)} AND {HAS_LOG_MISMATCH_SQL}"
+        )
+        clauses += (
+            f"FROM {name} WHERE {format_row_mismatch_sql(name)}" for name in AUXILIARY_CHECKSUM_COLUMNS
         )
         has_invalid_row = any(database.execute(f"SELECT 1 {clause}").fetchall() for clause in clauses)
         if has_invalid_row or not all(

@@ -26,7 +26,9 @@ def list_fanouts(store: MessageStore) -> list[StoredFanout]:
 
 def add_fanout(store: MessageStore, notice_id: bytes, fanout: StoredFanout) -> None:
     plaintext, recipients, *times_s = fanout
-    statement = "INSERT INTO fanouts VALUES (?, ?, ?, ?, ?, ?)"
+    statement = (
+        f"INSERT INTO fanouts (notice_id, {', '.join(StoredFanout._fields)}) VALUES (?, ?, ?, ?, ?, ?)"
+    )
     store.execute_statement(statement, notice_id, plaintext, b"".join(recipients), *times_s)
 
 

@@ -6,7 +6,8 @@ from collections.abc import Callable
 from contextlib import suppress
 from typing import NamedTuple
 
-from ridgemesh.messaging.store.messages import MessageStore
+from ridgemesh.messaging.store.checksums import compute_row_checksum
+from ridgemesh.messaging.store.messages import DamagedRowError, MessageStore
 from ridgemesh.messaging.store.timeline import IS_POSITION_REPORT
 
 # The newest row stays, because SQLite would issue its id again.
@@ -36,16 +37,27 @@ class Incident(NamedTuple):
         return math.inf if self.closed_at_s is None else self.closed_at_s
 
 
+_COLUMNS = ", ".join(Incident._fields)
+
+
 def list_incidents(store: MessageStore) -> list[Incident]:
     """Return all incidents, newest first."""
-    query = f"SELECT {', '.join(Incident._fields)} FROM incidents ORDER BY opened_at_s DESC, incident_id"
-    return list(map(Incident._make, store.execute_statement(query)))
+    query = f"SELECT {_COLUMNS}, row_checksum FROM incidents ORDER BY opened_at_s DESC, incident_id"
+    return list(map(_parse_row, store.execute_statement(query)))
+
+
+def _parse_row(row: sqlite3.Row) -> Incident:
+    """`incident archive` deletes positions by these times, and runs without the check of a start."""
+    *values, checksum = row
+    if checksum != compute_row_checksum(*values):
+        raise DamagedRowError(f"incident {row['name']}")
+    return Incident(*values)
 
 
 def save_incident(store: MessageStore, incident: Incident) -> None:
     """Add `incident`, or close the saved one. Of two closures, the later one prevails."""
     store.execute_statement(
-        "INSERT INTO incidents VALUES (?, ?, ?, ?, ?, ?, ?) ON CONFLICT DO UPDATE"
+        f"INSERT INTO incidents ({_COLUMNS}) VALUES (?, ?, ?, ?, ?, ?, ?) ON CONFLICT DO UPDATE"
         " SET (closed_at_s, closed_by) = (?5, ?6)"
         " WHERE closed_by IS NULL OR (closed_at_s, closed_by) < (?5, ?6)",
         *incident,

@@ -102,7 +102,7 @@ def restore_saved_time(store: MessageStore, message_id: bytes, saved_at_s: float
 def defer_amendment(store: MessageStore, message_id: bytes, key: bytes) -> None:
     """Record that the entry with `key` changes the message `message_id`, unless that has a row already."""
     store.execute_statement(
-        "INSERT OR IGNORE INTO counters SELECT ?1, 0 WHERE NOT EXISTS"
+        "INSERT OR IGNORE INTO counters (name, value) SELECT ?1, 0 WHERE NOT EXISTS"
         " (SELECT 1 FROM inbox WHERE message_id = ?2 UNION ALL SELECT 1 FROM outbox WHERE message_id = ?2)",
         _get_amendment_prefix(message_id) + key.hex(),
         message_id,
@@ -123,7 +123,7 @@ def _get_amendment_prefix(message_id: bytes) -> str:
 
 
 def save_replay_cursor(store: MessageStore, row_id: int) -> None:
-    store.execute_statement("REPLACE INTO counters VALUES (?, ?)", REPLAY_COUNTER, row_id)
+    store.execute_statement("REPLACE INTO counters (name, value) VALUES (?, ?)", REPLAY_COUNTER, row_id)
 
 
 def search_bodies(store: MessageStore, substring: bytes) -> Iterator[bytes]:

@@ -16,10 +16,13 @@ class LoggedContact(NamedTuple):
     merged_offset_s: float
 
 
+_COLUMNS = ", ".join(LoggedContact._fields)
+
+
 def save_logged_contact(store: MessageStore, contact: LoggedContact) -> None:
     """A contact replaces one with a later time only if it is later than the merge of that one."""
     store.execute_statement(
-        "INSERT INTO logged_contacts VALUES (?1, ?2, ?3, ?4) ON CONFLICT DO UPDATE"
+        f"INSERT INTO logged_contacts ({_COLUMNS}) VALUES (?1, ?2, ?3, ?4) ON CONFLICT DO UPDATE"
         " SET (heard_at_s, merged_at_s, merged_offset_s) = (max(?2, iif(?2 > ?3, heard_at_s, 0)), ?3, ?4)"
         " WHERE ?2 > min(heard_at_s, merged_at_s, merged_at_s - merged_offset_s + ?4)",
         *contact,
@@ -27,4 +30,4 @@ def save_logged_contact(store: MessageStore, contact: LoggedContact) -> None:
 
 
 def list_logged_contacts(store: MessageStore) -> list[LoggedContact]:
-    return list(map(LoggedContact._make, store.execute_statement("SELECT * FROM logged_contacts")))
+    return list(map(LoggedContact._make, store.execute_statement(f"SELECT {_COLUMNS} FROM logged_contacts")))

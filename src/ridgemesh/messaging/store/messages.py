@@ -114,7 +114,7 @@ class ConstraintError(StorageError):
 class DamagedRowError(StorageError):
     """A row fails its checksum, so nothing may be shown, sent or proven from it."""
 
-    def __init__(self, row_id: int) -> None:
+    def __init__(self, row_id: int | str) -> None:
         super().__init__(f"message database failed: {row_id=} is damaged{_DAMAGE_HINT}")
 
 
@@ -395,7 +395,9 @@ class MessageStore:
         return float(self.execute_statement(query, address)[0][0])
 
     def get_peer(self, address: bytes) -> Peer | None:
-        rows = self.execute_statement("SELECT * FROM peers WHERE address = ?", address)
+        rows = self.execute_statement(
+            f"SELECT {', '.join(Peer._fields)} FROM peers WHERE address = ?", address
+        )
         return Peer(*rows[0]) if rows else None
 
     def save_peer(self, peer: Peer) -> None:
@@ -415,7 +417,8 @@ class MessageStore:
         self._write_row("REPLACE INTO lxmf_attempts", attempt._asdict())
 
     def find_lxmf_attempt(self, hash_prefix: bytes) -> LxmfAttempt | None:
-        query = "SELECT * FROM lxmf_attempts WHERE packet_hash BETWEEN ? AND ? LIMIT 1"
+        columns = ", ".join(LxmfAttempt._fields)
+        query = f"SELECT {columns} FROM lxmf_attempts WHERE packet_hash BETWEEN ? AND ? LIMIT 1"
         rows = self.execute_statement(query, hash_prefix, _get_upper_bound(hash_prefix))
         return LxmfAttempt(*rows[0]) if rows else None
 
@@ -425,7 +428,7 @@ class MessageStore:
     def advance_counter(self, name: str, minimum: int) -> int:
         """Return a value of at least `minimum` that exceeds every earlier result for `name`."""
         rows = self.execute_statement(
-            "INSERT INTO counters VALUES (?, ?)"
+            "INSERT INTO counters (name, value) VALUES (?, ?)"
             " ON CONFLICT DO UPDATE SET value = max(value + 1, excluded.value) RETURNING value",
             name,
             minimum,

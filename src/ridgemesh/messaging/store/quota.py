@@ -33,7 +33,7 @@ def charge_quota(
     store.execute_statement("DELETE FROM outsider_usage WHERE period < ?", period)
     for account, quota_bytes in quotas.items():
         ((used_bytes,),) = store.execute_statement(
-            "INSERT INTO outsider_usage VALUES (?, ?, ?)"
+            "INSERT INTO outsider_usage (period, account, used_bytes) VALUES (?, ?, ?)"
             " ON CONFLICT DO UPDATE SET used_bytes = used_bytes + excluded.used_bytes RETURNING used_bytes",
             period,
             account,

@@ -10,6 +10,8 @@ from typing import Any, NamedTuple
 from ridgemesh.core.errors import InputError
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, Location
 from ridgemesh.messaging.store.checksums import (
+    AUXILIARY_CHECKSUM_COLUMNS,
+    CHECKSUM_COLUMNS_BY_TABLE,
     ROW_CHECKSUM_COLUMNS,
     compute_message_checksum,
     compute_row_checksum,
@@ -25,6 +27,7 @@ _STORAGE_CLASSES = {"TEXT": "t", "BLOB": "b", "INTEGER": "ir", "REAL": "ir", "NU
 _DISTINCTIVE_COLUMN_COUNT_MIN = 3  # A shorter record outside its tree could be that of an index.
 _UNALTERED_COLUMNS = "row_id", "message_id", "sender", "recipient", "text", "is_emergency", "is_lxmf"
 _TIME_S_MAX = 2**33
+_CORRECTED_BYTES_MAX = 8192  # The time to try each bit of a value grows with the square of its size.
 
 
 class _Column(NamedTuple):
@@ -56,7 +59,9 @@ def _get_tables() -> dict[str, _Table]:
                     )
                 ]
                 (sql,) = model.execute("SELECT sql FROM sqlite_master WHERE name = ?", [table]).fetchone()
-                counts = tables[table].column_counts if table in tables else set()
+                previous = tables.get(table, _Table([], False, set()))
+                is_extended = columns[: len(previous.columns)] == previous.columns
+                counts = previous.column_counts if is_extended else set()
                 tables[table] = _Table(columns, "WITHOUT ROWID" not in sql, counts | {len(columns)})
     return tables
 
@@ -73,10 +78,14 @@ def _matches_table(table: str, classes: str) -> bool:
 
 
 def generate_rows(pages: PageReader, table: str) -> Iterator[Row]:
-    """Yield the rows of `table`. A message's altered bit is corrected where its checksum permits that."""
+    """Yield the rows of `table`. An altered bit is corrected where a checksum permits that.
+
+    In the tables of `AUXILIARY_CHECKSUM_COLUMNS`, a row that still fails its checksum is omitted.
+    """
     columns, has_row_ids, _ = _get_tables()[table]
     defaults = {column.name: column.default for column in columns}
     text_names = [column.name for column in columns if column.kind == "TEXT"]
+    definition = pages.definitions.get(table.encode(), b"")
 
     def decode_texts(row: Row) -> Row:
         return row | {
@@ -88,12 +97,15 @@ def generate_rows(pages: PageReader, table: str) -> Iterator[Row]:
 
     def count_checksums(record: RawRecord) -> int:
         row = decode_texts(defaults | dict(zip(defaults, record.values, strict=False)))
-        if row["row_id"] is not None or has_altered_content(row) or has_altered_details(table, row):
+        if row.get("row_id") is not None or has_altered_content(row) or has_altered_details(table, row):
             return 0
-        return sum(row[name] is not None for name in ("checksum", "row_checksum"))
+        return sum(row.get(name) is not None for name in ("checksum", "row_checksum"))
 
-    checks = RecordChecks(is_recognized, count_checksums) if table in ROW_CHECKSUM_COLUMNS else None
-    includes_orphans = len(columns) >= _DISTINCTIVE_COLUMN_COUNT_MIN
+    def compute_checksum(row: Row) -> int:
+        return _compute_details_checksum(table, decode_texts(row))
+
+    checks = RecordChecks(is_recognized, count_checksums) if table in CHECKSUM_COLUMNS_BY_TABLE else None
+    includes_orphans = len(defaults.keys() - {"row_checksum"}) >= _DISTINCTIVE_COLUMN_COUNT_MIN
     for record in pages.generate_records(table, has_row_ids, includes_orphans, checks):
         if not is_recognized(record):
             continue
@@ -104,12 +116,20 @@ def generate_rows(pages: PageReader, table: str) -> Iterator[Row]:
         if table == "outbox" and "members" not in stored:  # As the migration to schema 4 does.
             row["is_shared"] = row["is_shared"] or int(row["recipient"] == COMMAND_RECIPIENT)
             row["key_generation"] = 0 if row["author"] else row["key_generation"]
+        if table in AUXILIARY_CHECKSUM_COLUMNS:
+            short_names = [
+                name
+                for name in AUXILIARY_CHECKSUM_COLUMNS[table]
+                if not isinstance(value := row[name], bytes) or len(value) <= _CORRECTED_BYTES_MAX
+            ]
+            _correct_bit(row, "row_checksum", short_names, compute_checksum)
+            has_checksum = "row_checksum" in stored or b"row_checksum" in definition
+            if has_checksum and row["row_checksum"] != compute_checksum(row):
+                continue
         if table in ROW_CHECKSUM_COLUMNS:
             # An altered record is never sent, and a position report is soon superseded.
             names = (name for name in ROW_CHECKSUM_COLUMNS[table] if name != "plaintext")
-            _correct_bit(
-                row, "row_checksum", names, lambda r: _compute_details_checksum(table, decode_texts(r))
-            )
+            _correct_bit(row, "row_checksum", names, compute_checksum)
             if row["text"] is not None or row["is_point"] or row["is_emergency"]:
                 # A notice is repeated and recognized by its stored text.
                 content_names = [*LOCATION_COLUMNS, *["text"] * bool(row["notice_kind"])]
@@ -124,12 +144,18 @@ def generate_rows(pages: PageReader, table: str) -> Iterator[Row]:
         yield decode_texts(row)
 
 
+def count_omitted_rows(pages: PageReader, table: str) -> int:
+    """Return how many readable records of `table`, which has row ids, `generate_rows` does not yield."""
+    records = pages.generate_records(table, has_row_ids=True, includes_orphans=False)
+    return max(0, len(list(records)) - len(list(generate_rows(pages, table))))
+
+
 def has_altered_details(table: str, row: Row) -> bool:
     return row["row_checksum"] not in (None, _compute_details_checksum(table, row))
 
 
 def has_altered_content(row: Row) -> bool:
-    return row["checksum"] not in (None, _compute_content_checksum(row))
+    return row.get("checksum") is not None and row["checksum"] != _compute_content_checksum(row)
 
 
 def mark_content(row: Row, prefix: str = DAMAGED_TEXT_PREFIX) -> Row:
@@ -176,7 +202,7 @@ def _add_warning(row: Row, prefix: str) -> Row:
 
 
 def _compute_details_checksum(table: str, row: Row) -> int:
-    return compute_row_checksum(*map(row.get, ROW_CHECKSUM_COLUMNS[table]))
+    return compute_row_checksum(*map(row.get, CHECKSUM_COLUMNS_BY_TABLE[table]))
 
 
 def _compute_content_checksum(row: Row) -> int:

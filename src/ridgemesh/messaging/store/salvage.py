@@ -38,13 +38,14 @@ from ridgemesh.messaging.store.messages import (
 from ridgemesh.messaging.store.pages import PageReader
 from ridgemesh.messaging.store.row_repair import (
     Row,
+    count_omitted_rows,
     generate_marked_versions,
     generate_rows,
     has_altered_content,
     has_altered_details,
     mark_content,
 )
-from ridgemesh.messaging.store.schema import ASSIGN_LAST_FIX_KEY
+from ridgemesh.messaging.store.schema import ASSIGN_LAST_FIX_KEY, MERGE_SOS_COPIES
 
 # Triggers rebuild the summaries, and the log is replayed.
 _DERIVED_TABLES = (
@@ -157,7 +158,7 @@ class Salvager:
                 self._record_lost_messages(source, self._saved_at_s - steady_s)
             self._merge_read_marks(sources)
             store.execute_statement(ASSIGN_LAST_FIX_KEY)
-            for statement in _SUMMARIZE_TIMES:
+            for statement in *_SUMMARIZE_TIMES, *MERGE_SOS_COPIES:
                 store.execute_statement(statement)
             for signer, proven_at_s in store.execute_statement(_UNRECORDED_PROOFS):
                 store.record_contact(signer, proven_at_s, utc_s - steady_s)
@@ -327,7 +328,8 @@ class Salvager:
 
     def _copy_dismissals(self, source: _Source) -> None:
         store, pages, row_ids = self._store, source.pages, source.row_ids["inbox"]
-        if pages.is_tree_complete("urgent_messages"):  # Otherwise, every urgent message is shown again.
+        # Otherwise, every urgent message is shown again.
+        if pages.is_tree_complete("urgent_messages") and not count_omitted_rows(pages, "urgent_messages"):
             undismissed = {row["row_id"] for row in generate_rows(pages, "urgent_messages")}
             dismissed = {new for old, new in row_ids.items() if old not in undismissed}
             for (row_id,) in store.execute_statement("SELECT row_id FROM urgent_messages"):
@@ -377,6 +379,8 @@ class Salvager:
     def _record_lost_messages(self, source: _Source, clock_offset_s: float) -> None:
         """Count the outbox rows that only an index still names. A pending text gets a failed substitute."""
         store = self._store
+        for _ in range(count_omitted_rows(source.pages, "fanouts")):
+            store.advance_counter(LOST_MESSAGE_COUNTER, 1)
         message_ids = _read_lost_keys(source, "sqlite_autoindex_outbox_1")
         statuses = _read_lost_keys(source, "outbox_by_status")
         recipients = _read_lost_keys(source, "outbox_texts")

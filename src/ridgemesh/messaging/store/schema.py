@@ -2,20 +2,38 @@
 
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, EXPIRY_S_MAX
 from ridgemesh.messaging.store.checksums import (
+    CHECKSUM_COLUMNS_BY_TABLE,
+    HAS_MESSAGE_MISMATCH_SQL,
     MESSAGE_CHECKSUM_SQL,
-    ROW_CHECKSUM_COLUMNS,
     format_row_checksum_sql,
+    format_row_mismatch_sql,
 )
 
 
-def _format_checksum_triggers(table: str) -> str:
+def _format_checksum_triggers(table: str, *key_columns: str) -> str:
     """An update renews only a valid `row_checksum`, so that it cannot make a damaged row look intact."""
-    update = f"UPDATE {table} SET row_checksum = {format_row_checksum_sql(table)} WHERE row_id = NEW.row_id;"
+    condition = " AND ".join(f"{name} = NEW.{name}" for name in key_columns or ["row_id"])
+    update = f"UPDATE {table} SET row_checksum = {format_row_checksum_sql(table)} WHERE {condition};"
+    columns = ", ".join(CHECKSUM_COLUMNS_BY_TABLE[table])
     return f"""
     CREATE TRIGGER add_{table}_checksum AFTER INSERT ON {table} WHEN NEW.row_checksum IS NULL
         BEGIN {update} END;
-    CREATE TRIGGER renew_{table}_checksum AFTER UPDATE OF {", ".join(ROW_CHECKSUM_COLUMNS[table])} ON {table}
+    CREATE TRIGGER renew_{table}_checksum AFTER UPDATE OF {columns} ON {table}
         WHEN OLD.row_checksum = {format_row_checksum_sql(table, "OLD.")} BEGIN {update} END;"""
+
+
+def _format_checksum_migration(table: str, *key_columns: str) -> str:
+    return f"""
+    ALTER TABLE {table} ADD row_checksum INTEGER;
+    UPDATE {table} SET row_checksum = {format_row_checksum_sql(table)};
+    {_format_checksum_triggers(table, *key_columns)}"""
+
+
+def _format_checksum_backfill(table: str) -> str:
+    return f"""
+    UPDATE {table} SET checksum = coalesce(checksum, {MESSAGE_CHECKSUM_SQL}),
+        row_checksum = coalesce(row_checksum, {format_row_checksum_sql(table)})
+    WHERE checksum IS NULL OR row_checksum IS NULL;"""
 
 
 _MESSAGE_COLUMNS = """
@@ -31,6 +49,37 @@ ASSIGN_LAST_FIX_KEY = """
         SELECT max(row_id) FROM outbox WHERE lat IS NOT NULL AND written_at_s IS NULL
         AND (notice_kind IS NULL OR row_id IN (SELECT first_row_id FROM sent_notices))
     ) AND NOT EXISTS (SELECT 1 FROM outbox WHERE fix_order_key IS NOT NULL)"""
+_IS_INTACT_SOS = (
+    f"notice_kind = 'sos' AND NOT {HAS_MESSAGE_MISMATCH_SQL} AND NOT {format_row_mismatch_sql('inbox')}"
+)
+_CONVERSATION_ROWS = "= address AND NOT is_report AND is_shared = conversations.is_shared"
+# Up to schema 5, the whole text of an SOS got a second row after a truncated copy. The last row stays,
+# because SQLite would issue its id again. A shared row has the id of its entry in the incident log.
+MERGE_SOS_COPIES = (
+    f"""CREATE TABLE sos_copies AS SELECT * FROM (
+        SELECT row_id, message_id, sender, is_to_command, is_emergency, received_at_s, clock_offset_s, (
+            SELECT row_id FROM inbox WHERE {_IS_INTACT_SOS} AND notice_id = copy.notice_id
+            AND +sender = copy.sender AND +row_id > copy.row_id AND text != copy.text
+            AND instr(text, copy.text) = 1 ORDER BY length(text) DESC
+        ) AS complete_row_id FROM (SELECT * FROM inbox WHERE {_IS_INTACT_SOS}) AS copy
+    ) WHERE complete_row_id IS NOT NULL""",
+    "DELETE FROM inbox WHERE row_id IN (SELECT row_id FROM sos_copies)",
+    """UPDATE inbox SET message_id = copy.message_id, is_to_command = 1 FROM sos_copies AS copy
+    WHERE inbox.row_id = complete_row_id AND copy.is_to_command > inbox.is_to_command""",
+    """UPDATE inbox SET received_at_s = copy.received_at_s, clock_offset_s = copy.clock_offset_s,
+        is_emergency = max(inbox.is_emergency, copy.is_emergency)
+    FROM (SELECT *, min(row_id) FROM sos_copies GROUP BY complete_row_id) AS copy
+    WHERE inbox.row_id = complete_row_id""",
+    f"""UPDATE conversations SET unread_count = (
+        SELECT count(*) FROM inbox WHERE sender {_CONVERSATION_ROWS} AND +row_id > read_row_id
+    ) WHERE address IN (SELECT sender FROM sos_copies)""",
+    f"""DELETE FROM conversations WHERE address IN (SELECT sender FROM sos_copies) AND NOT EXISTS (
+        SELECT 1 FROM inbox WHERE sender {_CONVERSATION_ROWS}
+        UNION ALL SELECT 1 FROM outbox WHERE recipient {_CONVERSATION_ROWS}
+    )""",
+    "UPDATE contacts SET position_row_id = complete_row_id FROM sos_copies WHERE position_row_id = row_id",
+    "DROP TABLE sos_copies",
+)
 # Entry i upgrades schema version i to i + 1. Append to this list; never edit a released entry.
 # Each entry must change a definition, for `is_from_later_release`. A recovery reads old rows without it.
 MIGRATIONS = (
@@ -399,5 +448,59 @@ MIGRATIONS = (
     END;
     {_format_checksum_triggers("inbox")}
     {_format_checksum_triggers("outbox")}
+    """,
+    # Checksums for every table, and for the rows of earlier schemas. One row for each SOS.
+    f"""
+    DROP TRIGGER summarize_inbox;
+    DROP TRIGGER summarize_outbox;
+    {_format_checksum_backfill("inbox")}
+    {_format_checksum_backfill("outbox")}
+    UPDATE incident_log SET checksum = crc32(CAST(body AS BLOB)) WHERE checksum IS NULL;
+    {"; ".join(MERGE_SOS_COPIES)};
+    {_format_checksum_migration("contacts", "address")}
+    {_format_checksum_migration("conversations", "address", "is_shared")}
+    {_format_checksum_migration("counters", "name")}
+    {_format_checksum_migration("fanouts", "rowid")}
+    {_format_checksum_migration("incidents", "incident_id")}
+    {_format_checksum_migration("logged_contacts", "address")}
+    {_format_checksum_migration("lxmf_attempts", "packet_hash")}
+    {_format_checksum_migration("outsider_usage", "period", "account")}
+    {_format_checksum_migration("peers", "address")}
+    {_format_checksum_migration("sent_notices", "first_row_id")}
+    {_format_checksum_migration("urgent_messages")}
+    CREATE TRIGGER summarize_inbox AFTER INSERT ON inbox BEGIN
+        INSERT INTO urgent_messages (row_id) SELECT NEW.row_id
+            WHERE NEW.notice_kind = 'callout' OR NEW.is_emergency AND NEW.notice_kind IS NULL;
+        INSERT INTO conversations (address, is_shared, active_at_s, unread_count)
+            SELECT NEW.sender, NEW.is_shared, NEW.received_at_s - NEW.clock_offset_s, 1
+            WHERE NOT NEW.is_report
+            ON CONFLICT DO UPDATE SET
+                active_at_s = max(excluded.active_at_s, iif(NEW.is_to_command, active_at_s, 0)),
+                unread_count = unread_count + 1;
+        INSERT OR IGNORE INTO contacts (address) VALUES (NEW.sender);
+        UPDATE contacts SET
+            received_steady_s = NEW.received_at_s - NEW.clock_offset_s,
+            received_by_s = max(NEW.received_at_s, NEW.created_at_s)
+        WHERE address = NEW.sender AND NOT (  -- The incident log also adds earlier receptions.
+            NEW.is_to_command AND coalesce(received_steady_s > NEW.received_at_s - NEW.clock_offset_s, 0)
+        );
+        UPDATE contacts SET
+            heard_at_s = iif(NEW.is_replicated, heard_at_s, NEW.received_at_s),
+            heard_offset_s = iif(NEW.is_replicated, heard_offset_s, NEW.clock_offset_s),
+            position_row_id = (
+                SELECT row_id FROM inbox WHERE sender = NEW.sender AND fix_order_key IS NOT NULL
+                ORDER BY fix_order_key DESC, row_id DESC LIMIT 1
+            )
+        WHERE address = NEW.sender;
+    END;
+    CREATE TRIGGER summarize_outbox AFTER INSERT ON outbox WHEN NOT NEW.is_report BEGIN
+        INSERT INTO conversations (address, is_shared, active_at_s)
+            SELECT NEW.recipient, NEW.is_shared, NEW.created_at_s - NEW.clock_offset_s
+            WHERE coalesce(NEW.notice_kind, '') NOT IN ('group', 'callout')
+            ON CONFLICT DO UPDATE SET active_at_s = excluded.active_at_s
+            WHERE NEW.author IS NULL OR active_at_s < excluded.active_at_s;
+        INSERT OR IGNORE INTO sent_notices (first_row_id, notice_kind, notice_id)
+            SELECT NEW.row_id, NEW.notice_kind, NEW.notice_id WHERE NEW.notice_kind IS NOT NULL;
+    END;
     """,
 )
