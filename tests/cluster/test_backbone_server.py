@@ -1,16 +1,19 @@
 import asyncio
 import math
+import signal
+import subprocess
 from itertools import repeat
 from unittest.mock import Mock
 
+import pytest
 from support.cluster_scenarios import create_document
-from support.processes import TIMEOUT_S
+from support.processes import TIMEOUT_S, start_command
 
 from ridgemesh.backbone.framing import FrameSplitter, encode_frame
 from ridgemesh.backbone.packet import BackbonePacket, PacketType, parse_packet
 from ridgemesh.daemon.connection import open_listener
 from ridgemesh.node.config import TcpAddress
-from ridgemesh.testbed.cluster.backbone_server import UplinkConnection
+from ridgemesh.testbed.cluster.backbone_server import UplinkConnection, monitor_hub
 from ridgemesh.testbed.cluster.scheduler import RealTimeScheduler
 from ridgemesh.testbed.scenario.model import parse_scenario
 from ridgemesh.testbed.sim.backbone_network import BackboneNetwork
@@ -50,3 +53,29 @@ def test_observer_gets_exactly_the_packets_that_a_full_socket_accepted():
     assert [call.args[1] for call in observer.record_uplink_packet.call_args_list] == received_packets
     assert network.dropped_packet_counts == {"gate": PACKET_COUNT - len(received_packets)}
     assert network.dropped_load_bytes == 300
+
+
+@pytest.mark.slow
+def test_monitor_reports_a_frozen_hub_that_still_accepts_connections():
+    backbone = Mock(is_hub_reachable=None, connections={1: Mock()})
+    backbone.connections[1].name = "gate"
+    record_outage = Mock()
+
+    async def wait_for_state(is_reachable):
+        async with asyncio.timeout(TIMEOUT_S):
+            while backbone.is_hub_reachable is not is_reachable:
+                await asyncio.sleep(0.01)
+
+    async def freeze_hub(hub, address):
+        task = asyncio.create_task(monitor_hub(address, backbone, record_outage))
+        await wait_for_state(True)
+        record_outage.reset_mock()
+        hub.send_signal(signal.SIGSTOP)
+        await wait_for_state(False)
+        assert [call.args[0] for call in record_outage.call_args_list] == ["gate"]
+        hub.send_signal(signal.SIGCONT)
+        await wait_for_state(True)
+        task.cancel()
+
+    with start_command("hub", "--listen", "127.0.0.1:0", stderr=subprocess.PIPE) as hub:
+        asyncio.run(freeze_hub(hub, TcpAddress("127.0.0.1", int(hub.stderr.readline().split(":")[-1]))))

@@ -170,6 +170,9 @@ class Script:
         if name.startswith("gateway"):
             self._scheduler.call_at(end_s + connection_delay_s, self._open_tunnels, name)
 
+    def inject_hub_outage(self, name, start_s, end_s):
+        self._scheduler.call_at(end_s, self._context.record_hub_outage, name, end_s - start_s)
+
     def inject_flood(self, target, duration_s):
         flood = {"type": "backbone_flood", "at_s": 0, "kind": "data", "rate_per_s": 1}
         flood |= {"target": target, "duration_s": duration_s}
@@ -537,6 +540,26 @@ def test_reply_that_is_returned_to_its_sender_must_come_back(script, start_s, en
     script.inject_fault("coordinator0", "uplink_outage", start_s, end_s)
     script.receive_reply(100)
     script.forward_reply("gateway0", "coordinator0")
+    assert script.count_outcomes() == {expected_outcome: 1}
+
+
+@pytest.mark.parametrize(
+    ("name", "start_s", "is_returned", "expected_outcome"),
+    [
+        ("gateway0", 102, True, "backbone_down"),
+        ("gateway0", 102, False, "dropped"),
+        ("gateway0", 96, True, "dropped"),
+        ("gateway0", 106, True, "dropped"),
+        ("gateway1", 102, True, "dropped"),
+    ],
+)
+def test_hub_outage_excuses_only_a_reply_that_was_sent_through_that_hub(
+    script, name, start_s, is_returned, expected_outcome
+):
+    script.inject_hub_outage(name, start_s, start_s + 3)
+    script.receive_reply(100)
+    if is_returned:
+        script.challenge_reply()
     assert script.count_outcomes() == {expected_outcome: 1}
 
 

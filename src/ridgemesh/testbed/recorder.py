@@ -161,6 +161,10 @@ class Recorder:
         if fault_type == "crash" and not is_active:
             self._backbone_counts_since_boot.pop(name, None)
 
+    def record_hub_outage(self, name: str, duration_s: float) -> None:
+        self._context.record_hub_outage(name, duration_s)
+        self._write_trace(name, "hub_unresponsive", duration_s=round(duration_s, 3))
+
     def record_disk_loss(self, name: str, disk: Disk) -> None:
         self._context.record_disk_loss(name)
         self._write_trace(name, "disk_replaced", disk=disk)

@@ -33,6 +33,7 @@ class CheckContext:
         self._interruption_ends_s: defaultdict[str, dict[str, float]] = defaultdict(dict)
         # By node and type: the start of each fault, and the end of all but an active one.
         self._fault_times_s: defaultdict[tuple[str, str], list[float]] = defaultdict(list)
+        self._hub_outages_s: defaultdict[str, list[tuple[float, float]]] = defaultdict(list)  # By node.
 
     def record_fault(self, name: str, fault_type: FaultType, is_active: bool) -> None:
         self._interruption_ends_s[name][fault_type] = math.inf if is_active else self.scheduler.now_s
@@ -41,6 +42,13 @@ class CheckContext:
             times_s.append(self.scheduler.now_s)
         is_running = self.get_interruption_end_s(name, "crash", "pause") < math.inf
         self.topology.set_running(name, is_running, self.scheduler.now_s)
+
+    def record_hub_outage(self, name: str, duration_s: float) -> None:
+        """Record that the external hub of node `name` has not answered for the last `duration_s`."""
+        self._hub_outages_s[name].append((self.scheduler.now_s - duration_s, self.scheduler.now_s))
+
+    def was_hub_down(self, name: str, start_s: float, end_s: float) -> bool:
+        return any(first_s <= end_s and last_s >= start_s for first_s, last_s in self._hub_outages_s[name])
 
     def record_disk_loss(self, name: str) -> None:
         self._interruption_ends_s[name]["disk_loss"] = self.scheduler.now_s

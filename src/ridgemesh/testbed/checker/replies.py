@@ -285,6 +285,7 @@ class ReplyChecker:
         interval_s = sent_at_s - RECONNECTION_S, sent_at_s + _BACKBONE_TRANSIT_S
         return next_node != copy.gateway and (
             self._context.was_interrupted(copy.gateway, sent_at_s, interval_s[1], "uplink_outage")
+            or self._context.was_hub_down(copy.gateway, sent_at_s, interval_s[1])
             or self._context.was_interrupted(next_node, *interval_s, *INTERRUPTIONS)
         )
 

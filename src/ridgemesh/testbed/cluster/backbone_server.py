@@ -2,11 +2,16 @@
 
 import asyncio
 import math
-from collections.abc import Callable
+import time
+from collections.abc import AsyncIterator, Callable
+from contextlib import closing, suppress
+from random import SystemRandom
 
+from ridgemesh.backbone.announce import create_announce
 from ridgemesh.backbone.framing import FrameSplitter, encode_frame
-from ridgemesh.backbone.session import CONNECT_TIMEOUT_S
-from ridgemesh.core.errors import InputError
+from ridgemesh.backbone.packet import create_path_request
+from ridgemesh.backbone.session import CONNECT_TIMEOUT_S, PROBE_TIMEOUT_S
+from ridgemesh.crypto.identity import Identity, generate_identity
 from ridgemesh.daemon.connection import READ_SIZE_BYTES, BoundedConnection
 from ridgemesh.node.config import TcpAddress
 from ridgemesh.testbed.cluster.connect import connect_with_retries
@@ -16,20 +21,48 @@ from ridgemesh.testbed.sim.backbone_network import SOCKET_BUFFER_BYTES, Backbone
 HUB_CHECK_INTERVAL_S = 2
 
 
-async def check_hub(address: TcpAddress, timeout_s: float = CONNECT_TIMEOUT_S) -> None:
-    _, writer = await connect_with_retries("hub", address, timeout_s)
+async def check_hub(address: TcpAddress) -> None:
+    _, writer = await connect_with_retries("hub", address, CONNECT_TIMEOUT_S)
     writer.close()
 
 
-async def monitor_hub(address: TcpAddress, backbone: BackboneNetwork) -> None:
-    """Keep the load of `backbone` from hiding that the hub at `address` has fallen silent."""
+async def monitor_hub(
+    address: TcpAddress, backbone: BackboneNetwork, record_outage: Callable[[str, float], None]
+) -> None:
+    """Stop the load of `backbone` while the hub at `address` answers no probe, since it would hide that.
+
+    Each such probe calls `record_outage(name, duration_s)` for every node that is connected to the hub.
+    """
+    identity, loop = generate_identity(SystemRandom()), asyncio.get_running_loop()
     while True:
+        probed_at_s = loop.time()
+        with suppress(OSError):
+            async for _ in _probe_hub(address, identity):
+                backbone.is_hub_reachable = True
+                await asyncio.sleep(HUB_CHECK_INTERVAL_S)
+                probed_at_s = loop.time()
+        backbone.is_hub_reachable = False
+        for name in {connection.name for connection in backbone.connections.values()}:
+            record_outage(name, loop.time() - probed_at_s)
         await asyncio.sleep(HUB_CHECK_INTERVAL_S)
-        try:
-            await check_hub(address, HUB_CHECK_INTERVAL_S)
-            backbone.is_hub_reachable = True
-        except InputError:
-            backbone.is_hub_reachable = False
+
+
+async def _probe_hub(address: TcpAddress, identity: Identity) -> AsyncIterator[None]:
+    """Yield at each answer to a path request for `identity`. A frozen hub still accepts connections."""
+    reader, writer = await asyncio.wait_for(asyncio.open_connection(*address), PROBE_TIMEOUT_S)
+    with closing(writer):
+        announce = create_announce(identity, int(time.time()), b"")
+        writer.write(encode_frame(announce.to_packet(is_path_response=True).encode()))
+        splitter = FrameSplitter()
+        while True:
+            writer.write(encode_frame(create_path_request(identity.address, SystemRandom()).encode()))
+            async with asyncio.timeout(PROBE_TIMEOUT_S):
+                while data := await reader.read(READ_SIZE_BYTES):
+                    if any(identity.public_key in packet for packet in splitter.split_packets(data)):
+                        break
+                else:
+                    return
+            yield
 
 
 class UplinkConnection(BoundedConnection):

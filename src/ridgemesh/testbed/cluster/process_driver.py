@@ -108,7 +108,9 @@ class ProcessDriver:
             if isinstance(hub := backbone.hub, ExternalHub):
                 resources.callback(hub.close)
                 if len(self.runner.backbones) > 1:
-                    self._create_task(monitor_hub(hub.address, backbone))
+                    self._create_task(
+                        monitor_hub(hub.address, backbone, self.runner.recorder.record_hub_outage)
+                    )
         for name in self.directories:
             await self._provision_node(name, resources)
 
