@@ -4,26 +4,34 @@ import struct
 import time
 from unittest.mock import Mock
 
-from support.processes import TIMEOUT_S, bind_socket
+from support.processes import TIMEOUT_S, bind_socket, reserve_port
 
+from ridgemesh.backbone.session import PROBE_TIMEOUT_S
+from ridgemesh.daemon.hub_server import HubServer
 from ridgemesh.daemon.uplink import READ_SIZE_BYTES, TcpUplink
 from ridgemesh.node.config import TcpAddress
 
 
-def test_hub_is_reported_once_it_accepts_connections():
-    async def poll_hub(hub_socket):
-        uplink = TcpUplink([TcpAddress(*hub_socket.getsockname())], driver=None)
-        for _ in range(3):
+def test_hub_is_reported_once_it_answers():
+    async def poll_hub(address):
+        uplink = TcpUplink([address], driver=None)
+        for poll_index in range(6):
+            if poll_index == 3:
+                frozen_hub = socket.create_server(address)  # The kernel accepts its connections.
             assert not uplink.poll_hub(0)
             await asyncio.sleep(0.05)
-        hub_socket.listen()
+        frozen_hub.close()
+        server = HubServer()
+        await server.start_listening(address)
+        task = asyncio.create_task(server.serve_forever())
         async with asyncio.timeout(TIMEOUT_S):
             while not uplink.poll_hub(0):
-                await asyncio.sleep(0.05)
+                await asyncio.sleep(PROBE_TIMEOUT_S)  # The next poll cancels the probe.
         uplink.close_connection()
+        task.cancel()
 
-    with bind_socket() as hub_socket:
-        asyncio.run(poll_hub(hub_socket))
+    with reserve_port() as port:
+        asyncio.run(poll_hub(TcpAddress("127.0.0.1", port)))
 
 
 def test_unread_bytes_reach_the_node_when_a_write_finds_the_connection_reset():

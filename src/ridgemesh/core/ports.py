@@ -121,7 +121,7 @@ class UplinkPort(Protocol):
         """
 
     def poll_hub(self, hub_index: int) -> bool:
-        """Return whether the hub accepted the previous call's test connection, and start another."""
+        """Return whether the hub answered on the previous call's test connection, and start another."""
 
     def close_connection(self) -> None:
         """Abandon the connection. The driver reports nothing more about it."""

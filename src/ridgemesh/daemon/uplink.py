@@ -3,9 +3,15 @@
 import asyncio
 import logging
 import socket
+import time
 from collections.abc import Callable, Sequence
-from contextlib import suppress
+from contextlib import closing, suppress
+from random import SystemRandom
 
+from ridgemesh.backbone.announce import create_announce
+from ridgemesh.backbone.framing import encode_frame
+from ridgemesh.backbone.packet import create_path_request
+from ridgemesh.crypto.identity import Identity, generate_identity
 from ridgemesh.daemon.connection import BoundedConnection
 from ridgemesh.daemon.driver import NodeDriver
 from ridgemesh.daemon.read_coalescer import ReadCoalescer
@@ -78,15 +84,20 @@ class _HubConnection(BoundedConnection):
             self._driver.call_handler(self._driver.node.handle_uplink_closed)
 
 
-async def _test_connection(address: TcpAddress) -> bool:
+async def probe_hub(address: TcpAddress, identity: Identity) -> bool:
+    """Return whether the hub sends anything after a path request for `identity`. The caller times out.
+
+    A frozen hub still accepts connections. `identity` must be no node's, because its path moves to the probe.
+    """
+    announce = create_announce(identity, int(time.time()), b"").to_packet(is_path_response=True)
+    packets = announce, create_path_request(identity.address, SystemRandom())
     try:
-        transport, _ = await asyncio.get_running_loop().create_connection(
-            asyncio.Protocol, *address, happy_eyeballs_delay=_NEXT_ADDRESS_DELAY_S
-        )
+        reader, writer = await asyncio.open_connection(*address, happy_eyeballs_delay=_NEXT_ADDRESS_DELAY_S)
+        with closing(writer):
+            writer.writelines(encode_frame(packet.encode()) for packet in packets)
+            return bool(await reader.read(1))
     except OSError:
         return False
-    transport.close()
-    return True
 
 
 class TcpUplink:
@@ -99,6 +110,7 @@ class TcpUplink:
         self._driver = driver
         self._connection: _HubConnection | None = None
         self._connection_tests: dict[int, asyncio.Task[bool]] = {}  # By hub index.
+        self._probe_identities = [generate_identity(SystemRandom()) for _ in hubs]
 
     @property
     def hub_count(self) -> int:
@@ -128,7 +140,8 @@ class TcpUplink:
 
     def poll_hub(self, hub_index: int) -> bool:
         previous = self._connection_tests.get(hub_index)
-        self._connection_tests[hub_index] = asyncio.create_task(_test_connection(self._hubs[hub_index]))
+        probe = probe_hub(self._hubs[hub_index], self._probe_identities[hub_index])
+        self._connection_tests[hub_index] = asyncio.create_task(probe)
         return previous is not None and not previous.cancel() and previous.result()
 
     def close_connection(self) -> None:

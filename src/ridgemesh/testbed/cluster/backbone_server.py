@@ -2,17 +2,14 @@
 
 import asyncio
 import math
-import time
-from collections.abc import AsyncIterator, Callable
-from contextlib import closing, suppress
+from collections.abc import Callable
 from random import SystemRandom
 
-from ridgemesh.backbone.announce import create_announce
 from ridgemesh.backbone.framing import FrameSplitter, encode_frame
-from ridgemesh.backbone.packet import create_path_request
 from ridgemesh.backbone.session import CONNECT_TIMEOUT_S, PROBE_TIMEOUT_S
-from ridgemesh.crypto.identity import Identity, generate_identity
+from ridgemesh.crypto.identity import generate_identity
 from ridgemesh.daemon.connection import READ_SIZE_BYTES, BoundedConnection
+from ridgemesh.daemon.uplink import probe_hub
 from ridgemesh.node.config import TcpAddress
 from ridgemesh.testbed.cluster.connect import connect_with_retries
 from ridgemesh.testbed.cluster.scheduler import RealTimeScheduler
@@ -36,33 +33,14 @@ async def monitor_hub(
     identity, loop = generate_identity(SystemRandom()), asyncio.get_running_loop()
     while True:
         probed_at_s = loop.time()
-        with suppress(OSError):
-            async for _ in _probe_hub(address, identity):
-                backbone.is_hub_reachable = True
-                await asyncio.sleep(HUB_CHECK_INTERVAL_S)
-                probed_at_s = loop.time()
-        backbone.is_hub_reachable = False
-        for name in {connection.name for connection in backbone.connections.values()}:
-            record_outage(name, loop.time() - probed_at_s)
+        try:
+            backbone.is_hub_reachable = await asyncio.wait_for(probe_hub(address, identity), PROBE_TIMEOUT_S)
+        except TimeoutError:
+            backbone.is_hub_reachable = False
+        if not backbone.is_hub_reachable:
+            for name in {connection.name for connection in backbone.connections.values()}:
+                record_outage(name, loop.time() - probed_at_s)
         await asyncio.sleep(HUB_CHECK_INTERVAL_S)
-
-
-async def _probe_hub(address: TcpAddress, identity: Identity) -> AsyncIterator[None]:
-    """Yield at each answer to a path request for `identity`. A frozen hub still accepts connections."""
-    reader, writer = await asyncio.wait_for(asyncio.open_connection(*address), PROBE_TIMEOUT_S)
-    with closing(writer):
-        announce = create_announce(identity, int(time.time()), b"")
-        writer.write(encode_frame(announce.to_packet(is_path_response=True).encode()))
-        splitter = FrameSplitter()
-        while True:
-            writer.write(encode_frame(create_path_request(identity.address, SystemRandom()).encode()))
-            async with asyncio.timeout(PROBE_TIMEOUT_S):
-                while data := await reader.read(READ_SIZE_BYTES):
-                    if any(identity.public_key in packet for packet in splitter.split_packets(data)):
-                        break
-                else:
-                    return
-            yield
 
 
 class UplinkConnection(BoundedConnection):
