@@ -4,7 +4,7 @@ from dataclasses import replace
 
 import pytest
 from support.gateway_rig import create_attached_rig
-from support.mentions import send_data
+from support.mentions import request_path, send_data
 
 from ridgemesh.backbone.announce import Announce, create_announce
 from ridgemesh.backbone.packet import BackbonePacket, Context, DestinationType, PacketType
@@ -70,6 +70,27 @@ def test_members_leave_room_for_a_reply_under_a_duty_cycle():
     assert inject_body(rig, handheld, 240)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a flood would fill the rest of the queue")
+def test_contact_s_replies_use_the_whole_radio_queue():
+    rig, gateway, handheld = create_attached_rig(gateway_count=1)
+    send_data(gateway, handheld, generate_identity(rig.random))
+    gateway.queued_bytes = 10_000
+    assert all(inject_body(rig, handheld, 240) for _ in range(10))
+
+
+def test_first_proof_and_path_response_pass_a_duty_cycle_s_backlog():
+    rig, gateway, handheld = create_attached_rig(gateway_count=1)
+    replies = [
+        mention(gateway, handheld, generate_identity(rig.random)) for mention in (send_data, request_path)
+    ]
+    backlog, gateway.is_queue_stalled = gateway.boundary._router._backlog, True
+    backlog._parameters = replace(backlog._parameters, duty_cycle_percent=10)
+    while not backlog.is_drain_time_exceeded():
+        gateway.radio_packets.append(Packet(PacketKind.PROOF, 1, handheld, bytes(65)))
+    assert all(map(gateway.inject_packet, replies))
+    assert not any(map(gateway.inject_packet, replies))
+
+
 def test_stranger_s_direct_message_passes_every_two_minutes():
     rig, _, handheld = create_attached_rig(gateway_count=1)
     for index in range(12):
@@ -84,12 +105,19 @@ def test_second_stranger_s_message_of_the_same_size_is_admitted():
         rig.advance_time(10)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it cannot be told from a retry of the first")
 def test_third_stranger_s_message_of_the_same_size_is_admitted():
     rig, _, handheld = create_attached_rig(gateway_count=1)
     for _ in range(3):
         assert inject_body(rig, handheld, 208)
         rig.advance_time(10)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it cannot be told from a retry of the first")
+def test_second_stranger_s_long_message_of_the_same_size_is_admitted():
+    rig, _, handheld = create_attached_rig(gateway_count=1)
+    for _ in range(2):
+        assert inject_body(rig, handheld, 272)
+        rig.advance_time(11)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a single packet cannot be told from junk")

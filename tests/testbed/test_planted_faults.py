@@ -70,9 +70,9 @@ def test_rare_drops_in_a_busy_district(monkeypatch, verdict):
 def test_drops_of_outsiders_packets_during_an_overload(monkeypatch, verdict):
     send_to_handheld, indexes = DeliveryRouter.send_to_handheld, count()
 
-    def send_or_drop(self, packet, now_s):
+    def send_or_drop(self, packet, now_s, **options):
         is_dropped = 200 < self._attachments.radio.queued_bytes < 1500 and next(indexes) % 2
-        return verdict if is_dropped else send_to_handheld(self, packet, now_s)
+        return verdict if is_dropped else send_to_handheld(self, packet, now_s, **options)
 
     monkeypatch.setattr(DeliveryRouter, "send_to_handheld", send_or_drop)
     assert list_details(simulate_document(build_outsider_overload(GeneratorOptions(field=True))))
@@ -221,7 +221,7 @@ def test_refusals_before_the_queue_is_full(monkeypatch, duty_cycle_percent, queu
 def test_dropped_responses_to_simultaneous_requests_for_one_path(monkeypatch):
     """Each drop is reported for the handheld whose request that gateway forwarded."""
     simulation = create_simulation(gateway_count=2, outsider_count=1, backbone={"latency_s": 0.3})
-    monkeypatch.setattr(DeliveryRouter, "send_to_handheld", lambda *_: Verdict.ADMITTED)
+    monkeypatch.setattr(DeliveryRouter, "send_to_handheld", lambda *_, **options: Verdict.ADMITTED)
     for handheld in simulation.handhelds:
         handheld.send_text(simulation.outsiders[0].address, "Segment clear", expiry_s=10)
     simulation.advance_time(200)

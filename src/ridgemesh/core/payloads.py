@@ -43,6 +43,10 @@ class PathRequest(NamedTuple):
     address: bytes
 
 
+class SenderLookup(PathRequest):
+    """From a handheld: it only verifies a message from `address`, so the entry can end with the answer."""
+
+
 class PathResponse(NamedTuple):
     """To a handheld: a stranger's key, which `compute_address` binds to the requested address."""
 
@@ -184,6 +188,7 @@ _LAYOUTS: dict[type[Payload], _Layout] = {
     AnnounceRequest: _Layout(PacketKind.GATEWAY_CONTROL, False, b"\0", (_UINT8,)),
     AnnounceReply: _Layout(PacketKind.GATEWAY_CONTROL, True, b"\0", (_UINT32, _SIGNATURE, _BODY)),
     PathRequest: _Layout(PacketKind.GATEWAY_CONTROL, True, b"\1", (_ADDRESS,)),
+    SenderLookup: _Layout(PacketKind.GATEWAY_CONTROL, True, b"\3", (_ADDRESS,)),
     PathResponse: _Layout(PacketKind.GATEWAY_CONTROL, False, b"\1", (_Field(PUBLIC_KEY_BYTES),)),
     Refusal: _Layout(PacketKind.GATEWAY_CONTROL, False, b"\2", (_UINT8, _UINT16, _PREFIX)),
     PathAnnounce: _Layout(

@@ -124,7 +124,6 @@ def test_flood_that_the_handheld_can_decrypt_opens_a_reply_link(simulation, is_v
     assert gateway.get_node_status()["radio"]["airtime_s"] - start_airtime_s < 0.15 * 400
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the handheld must look up the stranger's key")
 def test_stranger_s_message_creates_no_whitelist_entry(simulation):
     def count_entries():
         return simulation.gateways[0].get_node_status()["whitelist"]["remote_addresses"]["count"]
@@ -133,3 +132,7 @@ def test_stranger_s_message_creates_no_whitelist_entry(simulation):
     send_text(simulation.outsiders[1], simulation.handhelds[0], "Seen at the hut")
     simulation.advance_time(60)
     assert count_entries() == entry_count
+    assert "Seen at the hut" in simulation.handhelds[0].list_inbox_contents()
+    send_text(simulation.handhelds[0], simulation.outsiders[1], "When?")
+    simulation.wait_until(lambda: "When?" in simulation.outsiders[1].list_inbox_contents())
+    assert simulation.gateways[0].node.boundary._outbound.refused_count == 0

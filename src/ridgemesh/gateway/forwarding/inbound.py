@@ -20,7 +20,7 @@ from ridgemesh.core.sizes import ADDRESS_BYTES, SIGNATURE_BYTES
 from ridgemesh.crypto.identity import compute_address
 from ridgemesh.crypto.token import truncate_mac
 from ridgemesh.gateway.forwarding.limiter import Limit
-from ridgemesh.gateway.forwarding.outbound import list_requester_keys
+from ridgemesh.gateway.forwarding.outbound import SENDER_LOOKUP_TICKS, list_requester_keys
 from ridgemesh.gateway.forwarding.retries import TOKEN_BODY_SIZES
 from ridgemesh.gateway.forwarding.untagged import TrafficClass, UntaggedAirtime
 from ridgemesh.gateway.paths.state_machine import ANNOUNCE_HOP_COUNT, PathStateMachine
@@ -118,7 +118,8 @@ class InboundForwarder:
                 self.airtime.record_path_response(
                     payloads.create_inbound_packet(entry.handheld, response), now_s
                 )
-                lifetime_ticks = entry.lifetime_ticks if key == packet.destination else 0
+                is_contact = key == packet.destination and entry.lifetime_ticks > SENDER_LOOKUP_TICKS
+                lifetime_ticks = entry.lifetime_ticks if is_contact else 0
                 self._whitelist.update_entry(EntryKind.REMOTE, key, ReplyEntry(lifetime_ticks), now_s)
         return verdict
 
@@ -198,8 +199,8 @@ class InboundForwarder:
         if (
             is_unsolicited
             and self.airtime.retries.is_retry(short_address, len(body), now_s)
-            and not self.airtime.has_surplus(
-                payloads.create_inbound_packet(short_address, payload), traffic_class, now_s
+            and not self.airtime.has_retry_allowance(
+                payloads.create_inbound_packet(short_address, payload), now_s
             )
         ):
             return Verdict.REPLAYED
@@ -215,6 +216,6 @@ class InboundForwarder:
         packet = payloads.create_inbound_packet(handheld, payload)
         send_packet = partial(self._router.send_to_handheld, packet, now_s)
         if traffic_class is None:
-            return send_packet()
+            return send_packet(is_awaited=True)
         queued_bytes = self._attachments.radio.queued_bytes
         return self.airtime.admit_packet(packet, traffic_class, queued_bytes, send_packet, now_s)

@@ -30,6 +30,8 @@ from ridgemesh.gateway.whitelist.tables import Mention, MentionRefusedError, Whi
 from ridgemesh.radio.translation import create_backbone_packet, create_link_packet
 from ridgemesh.radio.wire.addresses import parse_addresses
 
+SENDER_LOOKUP_TICKS = 2  # At least 301 s, and the handheld's retry is an ordinary path request.
+
 _PATH_REQUESTER_COUNT_MAX = 4
 # At least 900 s. By then a handheld has sent on an accepted link, which renews it, or has discarded it.
 _ACCEPTED_LINK_TICKS = 4
@@ -265,6 +267,8 @@ class OutboundForwarder:
             case None if packet.kind == PacketKind.MESSAGE:
                 recipient = self._channel.roster.get_member(packet.destination)
                 return [self._create_remote_mention(recipient.address)] if recipient else []
+            case payloads.SenderLookup(address) if not self._whitelist.get_reply(EntryKind.REMOTE, address):
+                return [Mention(EntryKind.REMOTE, address, ReplyEntry(SENDER_LOOKUP_TICKS, packet.source))]
             case payloads.PathRequest(address):
                 key = self._find_requester_key(address, packet.source)
                 mentions = [self._create_remote_mention(address)] if key != address else []

@@ -100,6 +100,15 @@ class UntaggedAirtime:
         limit, key = traffic_class.value.limit, packet.destination.to_bytes(2)
         return self.limits.has_allowance(limit, key, self._compute_cost_s(packet) + limit.burst_s / 2, now_s)
 
+    def has_retry_allowance(self, packet: Packet, now_s: float) -> bool:
+        """Return whether a stranger's suspected retry leaves enough of the burst for another message.
+
+        Short texts have only a few sizes, so one of them passes whenever it leaves room for one more.
+        """
+        limit, cost_s = TrafficClass.DATA.value.limit, self._compute_cost_s(packet)
+        reserve_s = cost_s if cost_s <= limit.burst_s / 4 else limit.burst_s / 2
+        return self.limits.has_allowance(limit, packet.destination.to_bytes(2), cost_s + reserve_s, now_s)
+
     def record_path_response(self, packet: Packet, now_s: float) -> None:
         """Charge a response that a recent packet from the backbone may have caused."""
         key = packet.destination.to_bytes(2)

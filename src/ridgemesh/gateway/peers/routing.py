@@ -74,12 +74,17 @@ class DeliveryRouter:
         if gateway != self._channel.own_short_address:
             self._cache.set_value(HandheldAttribute.SERVING_GATEWAY, handheld, gateway)
 
-    def send_to_handheld(self, packet: Packet, now_s: float) -> Verdict:
-        """Queue an outsider's packet or a refusal on the radio, or send it to the serving gateway."""
+    def send_to_handheld(self, packet: Packet, now_s: float, is_awaited: bool = False) -> Verdict:
+        """Queue an outsider's packet or a refusal on the radio, or send it to the serving gateway.
+
+        A packet that `is_awaited` may wait for any time, because its handheld would only ask for it again.
+        """
         entry = self._attachments.get_entry(packet.destination)
         if entry is not None and not entry.is_attached:
             self.dispatcher.send_packet(packet, now_s)
-        elif self._backlog.is_drain_time_exceeded() or not self._attachments.radio.send_packet(packet, now_s):
+        elif (
+            not is_awaited and self._backlog.is_drain_time_exceeded()
+        ) or not self._attachments.radio.send_packet(packet, now_s):
             return Verdict.RADIO_UNAVAILABLE
         return Verdict.ADMITTED
 

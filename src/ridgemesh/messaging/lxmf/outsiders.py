@@ -140,7 +140,7 @@ class LxmfEndpoint:
             return
         receptions = self._select_recent_receptions(now_s)
         for reception in receptions.values():
-            self.keys.request_key(reception.message.source, False, now_s)
+            self.keys.request_key(reception.message.source, False, now_s, is_for_sender=True)
         self._timer_s = now_s + POLL_INTERVAL_S if receptions else math.inf
 
     def _schedule_repairs(self, prefix: bytes) -> None:

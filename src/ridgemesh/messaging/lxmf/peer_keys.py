@@ -6,7 +6,7 @@ from dataclasses import dataclass
 
 from ridgemesh.backbone.announce import Announce, parse_app_data
 from ridgemesh.core.bounded import insert_bounded
-from ridgemesh.core.payloads import PathRequest, create_outbound_packet
+from ridgemesh.core.payloads import PathRequest, SenderLookup, create_outbound_packet, parse_payload
 from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet
 from ridgemesh.crypto.identity import compute_address, exchange_keys
 from ridgemesh.messaging.context import MessagingContext
@@ -34,6 +34,7 @@ class PeerKeys:
         self._hop_counts: OrderedDict[bytes, int] = OrderedDict()
         self._proof_times_s: OrderedDict[bytes, float] = OrderedDict()  # Unix times.
         self._answer_times_s: OrderedDict[bytes, float] = OrderedDict()  # Of each peer's last lookup.
+        self._is_entry_kept: OrderedDict[bytes, bool] = OrderedDict()  # False after a `SenderLookup`.
         self._unanswered_counts: OrderedDict[bytes, int] = OrderedDict()
 
     def get_peer(self, address: bytes) -> Peer | None:
@@ -66,24 +67,35 @@ class PeerKeys:
 
     def get_mention_age_s(self, peer: Peer) -> float:
         """Return the time since an answer last showed that a gateway has whitelisted `peer`."""
-        return self._context.get_utc_s() - max(peer.fetched_at_s, self._proof_times_s.get(peer.address, 0))
+        fetched_at_s = peer.fetched_at_s if self._is_entry_kept.get(peer.address, True) else 0
+        return self._context.get_utc_s() - max(fetched_at_s, self._proof_times_s.get(peer.address, 0))
 
-    def request_key(self, address: bytes, is_emergency: bool, now_s: float) -> None:
-        """Send a path request if one is due. Call this repeatedly while the key is required."""
+    def request_key(
+        self, address: bytes, is_emergency: bool, now_s: float, is_for_sender: bool = False
+    ) -> None:
+        """Send a path request if one is due. Call this repeatedly while the key is required.
+
+        With `is_for_sender`, the first is a `SenderLookup`. A retry is not, so that a late answer passes.
+        """
         context = self._context
         lookup = self._lookups.get(address)
         if lookup is None or is_emergency > lookup.packet.is_emergency:
             self._lookups = {key: value for key, value in self._lookups.items() if value.expires_at_s > now_s}
-            packet = create_outbound_packet(context.short_address, PathRequest(address), is_emergency)
+            request = (
+                SenderLookup(address) if is_for_sender and context.profile.is_radio else PathRequest(address)
+            )
+            packet = create_outbound_packet(context.short_address, request, is_emergency)
             lookup = self._lookups[address] = _Lookup(packet, now_s)
         lookup.expires_at_s = now_s + _LOOKUP_LIFETIME_S
         if context.network.is_queued(lookup.packet):
             lookup.retry_at_s = max(lookup.retry_at_s, now_s + POLL_INTERVAL_S + context.lookup_timeout_s)
-        elif (
-            now_s >= lookup.retry_at_s
-            and context.network.can_reach(UPLINK_ADDRESS, now_s)
-            and context.network.send_packet(lookup.packet, now_s)
-        ):
+        elif now_s >= lookup.retry_at_s and context.network.can_reach(UPLINK_ADDRESS, now_s):
+            if lookup.attempt_count:
+                lookup.packet = create_outbound_packet(
+                    context.short_address, PathRequest(address), lookup.packet.is_emergency
+                )
+            if not context.network.send_packet(lookup.packet, now_s):
+                return
             lookup.attempt_count += 1
             factor = min(
                 max(1, lookup.attempt_count - _LOOKUP_IMMEDIATE_RETRY_COUNT), _LOOKUP_BACKOFF_FACTOR_MAX
@@ -119,7 +131,10 @@ class PeerKeys:
                 stamp_cost or 0,
             )
             context.store.save_peer(peer)
-        context.network.cancel_packet(self._lookups.pop(address).packet)
+        request = self._lookups.pop(address).packet
+        context.network.cancel_packet(request)
+        is_entry_kept = not isinstance(parse_payload(request), SenderLookup)
+        insert_bounded(self._is_entry_kept, address, is_entry_kept, _PEER_COUNT_MAX)
         insert_bounded(self._answer_times_s, address, now_s, _PEER_COUNT_MAX)
         return peer
 
