@@ -1,6 +1,8 @@
 """The clues, hazards and waypoints that a node has sent or received."""
 
+import math
 from collections import defaultdict
+from collections.abc import Collection
 from hashlib import sha256
 from itertools import product
 from typing import NamedTuple
@@ -8,6 +10,7 @@ from typing import NamedTuple
 from ridgemesh.core.errors import NotFoundError
 from ridgemesh.core.sizes import NOTICE_ID_BYTES
 from ridgemesh.crypto.roster import Role
+from ridgemesh.messaging.clock import SteadyClock
 from ridgemesh.messaging.delivery.field_records import encode_marker
 from ridgemesh.messaging.messenger import Messenger
 from ridgemesh.messaging.model import (
@@ -20,6 +23,7 @@ from ridgemesh.messaging.model import (
 )
 from ridgemesh.messaging.store.markers import list_marker_messages, read_removed_marker_ids
 from ridgemesh.messaging.store.messages import MessageStore
+from ridgemesh.messaging.store.notices import list_received_copies, list_sent_copies
 
 MARKER_LIFETIME_S = 72 * 3600  # On maps and in live feeds.
 REMOVAL_EXPIRY_S = 12 * 3600
@@ -52,26 +56,36 @@ def _get_record_time_s(message: InboxMessage | OutboxMessage) -> int:
     return int(message.created_at_s if isinstance(message, InboxMessage) else message.written_at_s)
 
 
-def _group_copies(store: MessageStore, own_address: bytes, since_s: float) -> list[list[StoredMarker]]:
+def _group_copies(
+    store: MessageStore, own_address: bytes, since_s: float, since_steady_s: float = math.inf
+) -> list[list[StoredMarker]]:
     """Return the copies of each marker, oldest first. Another coordinator's resend has another id."""
     groups: defaultdict[tuple[int, Marker], list[StoredMarker]] = defaultdict(list)
-    for message in sorted(list_marker_messages(store, since_s), key=_get_saved_time_s):
+    for message in sorted(list_marker_messages(store, since_s, since_steady_s), key=_get_saved_time_s):
         copy = _create_stored_marker(message, own_address)
         groups[_get_record_time_s(message), copy.marker].append(copy)
     return list(groups.values())
 
 
-def _get_saved_time_s(message: InboxMessage | OutboxMessage) -> float:
-    return message.received_at_s if isinstance(message, InboxMessage) else message.created_at_s
+def _get_saved_time_s(message: InboxMessage | OutboxMessage, clock: SteadyClock | None = None) -> float:
+    time_s = message.received_at_s if isinstance(message, InboxMessage) else message.created_at_s
+    return clock.convert_time_s(time_s, message.clock_offset_s) if clock else time_s
 
 
-def list_markers(store: MessageStore, own_address: bytes, since_s: float) -> list[StoredMarker]:
-    """Return the markers that were saved from Unix time `since_s` on and not removed, newest first."""
+def list_markers(
+    store: MessageStore, own_address: bytes, since_s: float, clock: SteadyClock | None = None
+) -> list[StoredMarker]:
+    """Return the markers that were saved from Unix time `since_s` on and not removed, newest first.
+
+    With `clock`, the saved times are corrected for later steps of the wall clock.
+    """
+    start_s = since_s - MARKER_LIFETIME_S
+    start_steady_s = start_s - clock.get_offset_s() if clock else math.inf
     removed_ids = read_removed_marker_ids(store)
     stored_markers = (
         copies[0]._replace(message=copies[-1].message)
-        for copies in _group_copies(store, own_address, since_s - MARKER_LIFETIME_S)
-        if _get_saved_time_s(copies[-1].message) >= since_s
+        for copies in _group_copies(store, own_address, start_s, start_steady_s)
+        if _get_saved_time_s(copies[-1].message, clock) >= since_s
         and removed_ids.isdisjoint(copy.marker_id for copy in copies)
     )
     return sorted(
@@ -81,16 +95,28 @@ def list_markers(store: MessageStore, own_address: bytes, since_s: float) -> lis
     )
 
 
+def list_removed_marker_ids(store: MessageStore, own_address: bytes, after_steady_s: float) -> set[bytes]:
+    """Return every id of each marker that was removed after `after_steady_s`."""
+    removed_ids = read_removed_marker_ids(store, after_steady_s)
+    for copies in _group_copies(store, own_address, 0) if removed_ids else ():
+        if removed_ids & (marker_ids := {copy.marker_id for copy in copies}):
+            removed_ids |= marker_ids
+    return removed_ids
+
+
 def is_marker_removed(store: MessageStore, own_address: bytes, message: OutboxMessage) -> bool:
     return not _find_copies(store, own_address, _create_stored_marker(message, own_address).marker_id)
 
 
 def _find_copies(store: MessageStore, own_address: bytes, marker_id: bytes) -> list[StoredMarker]:
     """Return no copy of a removed marker."""
-    for copies in _group_copies(store, own_address, 0):
-        if marker_id in (marker_ids := {copy.marker_id for copy in copies}):
-            return [] if marker_ids & read_removed_marker_ids(store) else copies
-    return []
+    copies = _list_copies(store, own_address, marker_id)
+    return copies if read_removed_marker_ids(store).isdisjoint(copy.marker_id for copy in copies) else []
+
+
+def _list_copies(store: MessageStore, own_address: bytes, marker_id: bytes) -> list[StoredMarker]:
+    groups = _group_copies(store, own_address, 0)
+    return next((copies for copies in groups if any(copy.marker_id == marker_id for copy in copies)), [])
 
 
 def remove_marker(messenger: Messenger, marker_id: bytes, now_s: float) -> OutboxMessage:
@@ -99,10 +125,36 @@ def remove_marker(messenger: Messenger, marker_id: bytes, now_s: float) -> Outbo
     copies = _find_copies(context.store, context.identity.address, marker_id)
     if not copies:
         raise NotFoundError(f"no marker has the id {marker_id.hex():.80}, or it was removed")
+    conversations = dict.fromkeys(_get_conversation(messenger, copy.message) for copy in copies)
+    return _send_removals(messenger, copies, conversations, now_s)
+
+
+def forward_removal(messenger: Messenger, marker_id: bytes, now_s: float) -> None:
+    """Pass a received removal on in each conversation in which the marker was sent and has no removal."""
+    store = messenger.store
+    copies = _list_copies(store, messenger.context.identity.address, marker_id)
+    notified = {
+        _get_conversation(messenger, removal)
+        for key in {copy.marker_id for copy in copies}
+        for list_removals in (list_received_copies, list_sent_copies)
+        for removal in list_removals(store, NoticeKind.MARKER_REMOVAL, key)
+    }
+    if any(is_shared for _, is_shared in notified):  # The incident log has it.
+        notified.add((COMMAND_RECIPIENT, True))
+    sent = {_get_conversation(messenger, c.message) for c in copies if isinstance(c.message, OutboxMessage)}
+    if conversations := sorted(sent - notified):
+        _send_removals(messenger, copies, conversations, now_s)
+
+
+def _send_removals(
+    messenger: Messenger,
+    copies: list[StoredMarker],
+    conversations: Collection[tuple[bytes, bool]],
+    now_s: float,
+) -> OutboxMessage:
     notices = dict.fromkeys(
         Notice(NoticeKind.MARKER_REMOVAL, c.marker_id, c.marker.kind.value) for c in copies
     )
-    conversations = dict.fromkeys(_get_conversation(messenger, copy.message) for copy in copies)
     with messenger.fanout.open_transaction():
         removals = [
             messenger.send_notice([peer], notice, now_s, REMOVAL_EXPIRY_S, False, is_shared=is_shared)[0]

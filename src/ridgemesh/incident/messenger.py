@@ -7,6 +7,7 @@ from dataclasses import replace
 from ridgemesh.core.errors import InputError, StorageError
 from ridgemesh.crypto.roster import Role
 from ridgemesh.incident.log import IncidentLog
+from ridgemesh.incident.markers import forward_removal
 from ridgemesh.incident.shared_outbox import OutboxArbiter, SharedOutbox
 from ridgemesh.incident.sos_repeats import SosRepeater
 from ridgemesh.incident.team_changes import TeamService
@@ -71,6 +72,9 @@ class IncidentMessenger(Messenger):
     def _handle_received_notice(self, notice: Notice, now_s: float) -> None:
         self.alert_notice_count += notice.kind in _ALERT_KINDS
         self._sos_repeater.handle_reception(notice, now_s)
+        if notice.kind is NoticeKind.MARKER_REMOVAL:
+            with suppress(InputError):  # This device is revoked.
+                forward_removal(self, notice.notice_id, now_s)
         if notice.kind is NoticeKind.TEAM and self.log is None:
             with suppress(InputError):  # This device, or every coordinator, is revoked.
                 TeamService(self).report_newer_assignment(notice, now_s)

@@ -57,7 +57,7 @@ class FieldApi:
     async def _list_markers(self, request: Request) -> dict[str, list[MarkerRecord]]:
         default_since_s = self._context.get_utc_s() - MARKER_LIFETIME_S
         since_s = parse_query(request, SinceQuery).get("since_s", default_since_s)
-        reports = list_markers(self._store, self._context.identity.address, since_s)
+        reports = list_markers(self._store, self._context.identity.address, since_s, self._context.clock)
         return {"markers": list(map(self._format_marker, reports))}
 
     async def _send_marker(self, request: Request) -> OutboxRecord:

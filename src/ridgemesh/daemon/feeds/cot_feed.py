@@ -27,12 +27,11 @@ from ridgemesh.daemon.feeds.sources import POLL_INTERVAL_S, FeedArbiter, MemberP
 from ridgemesh.daemon.feeds.tls import create_cot_context
 from ridgemesh.daemon.reconnect import Reconnector, Streams, open_tcp_streams
 from ridgemesh.daemon.tasks import wait_for_first
-from ridgemesh.incident.markers import MARKER_LIFETIME_S, list_markers
+from ridgemesh.incident.markers import MARKER_LIFETIME_S, list_markers, list_removed_marker_ids
 from ridgemesh.incident.sos import SosAlert, SosService
 from ridgemesh.messaging.messenger import Messenger
 from ridgemesh.messaging.model import InboxMessage, get_notice
 from ridgemesh.messaging.store.conversations import get_steady_time_s
-from ridgemesh.messaging.store.markers import read_removed_marker_ids
 from ridgemesh.messaging.store.positions import Position, list_shared_position_senders
 from ridgemesh.node.config import NodeConfig, parse_tcp_address
 
@@ -180,8 +179,10 @@ class CotFeed:
                 events[position] = partial(
                     self._encode_position, member, position, None if is_shared else server_name
                 )
-        removed_ids = read_removed_marker_ids(
-            self._context.store, self._context.clock.get_steady_s() - STALE_AFTER_S
+        removed_ids = list_removed_marker_ids(
+            self._context.store,
+            self._context.identity.address,
+            self._context.clock.get_steady_s() - STALE_AFTER_S,
         )
         for marker_id in removed_ids:
             events["removal", marker_id] = partial(encode_marker_removal, marker_id, utc_s)
@@ -227,7 +228,9 @@ class CotFeed:
 
     def _list_marker_events(self, utc_s: float) -> dict[Hashable, Callable[[], bytes]]:
         context = self._context
-        markers = list_markers(context.store, context.identity.address, utc_s - MARKER_LIFETIME_S)
+        markers = list_markers(
+            context.store, context.identity.address, utc_s - MARKER_LIFETIME_S, context.clock
+        )
         return {
             marker_id: partial(encode_marker, author, marker_id, marker, created_at_s, utc_s)
             for marker_id, address, marker, created_at_s, message in markers

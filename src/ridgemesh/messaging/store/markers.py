@@ -8,11 +8,14 @@ from ridgemesh.messaging.store.messages import MessageStore
 _MARKER_ROWS = f"WHERE notice_kind IN ({', '.join(repr(kind.value) for kind in MarkerKind)})"
 
 
-def list_marker_messages(store: MessageStore, since_s: float) -> list[InboxMessage | OutboxMessage]:
-    """Return the received and then the sent markers that were saved from Unix time `since_s` on."""
+def list_marker_messages(
+    store: MessageStore, since_s: float, since_steady_s: float = math.inf
+) -> list[InboxMessage | OutboxMessage]:
+    """Return the received and then the sent markers saved since Unix time `since_s` or `since_steady_s`."""
+    clause = _MARKER_ROWS + " AND ({0} >= ? OR {0} - clock_offset_s >= ?)"
     return [
-        *store.select_inbox(f"{_MARKER_ROWS} AND received_at_s >= ?", since_s),
-        *store.select_outbox(f"{_MARKER_ROWS} AND created_at_s >= ? ORDER BY +row_id", since_s),
+        *store.select_inbox(clause.format("received_at_s"), since_s, since_steady_s),
+        *store.select_outbox(clause.format("created_at_s") + " ORDER BY +row_id", since_s, since_steady_s),
     ]
 
 
