@@ -6,8 +6,8 @@
 
 **Cause.** A resend is an ordinary submission, which refuses this node's address.
 
-**Fix.** None; time ran out. The text is visible in that coordinator's outbox, and any other coordinator can resend it.
+**Fix.** A resend of a shared message may have that address. The shared outbox then delivers it locally, as after a takeover.
 
-**Test.** `tests/messaging/test_order_recovery.py::test_failed_order_can_be_resent_at_its_recipient` is an expected failure.
+**Test.** `tests/messaging/test_order_recovery.py::test_failed_order_can_be_resent_at_its_recipient`.
 
 **Cost.** None.

@@ -5,6 +5,10 @@
 - **Cause.** Neither the proof nor the response waited for the log's replication.
 - **Fix.** Both wait until a peer has committed the entry, also for duplicates and queries. A peer that stops answering or cannot save ceases to count. A lone coordinator has one disk: waiting for a second would refuse every message, an SOS too, so it does not wait. The first version did not bound the response, which then outlasted the clients' timeouts on a saturated uplink.
 - **Test.** `test_message_to_command_is_on_two_disks_when_it_is_delivered` in `tests/incident/test_second_copy.py`.
-- **Cost.** Simulated, 90 texts on three seeds: the median time to a proof rose from 2.1 to 2.3 s with a hub latency of 0.08 s, and from 3.2 to 4.4 s with 0.35 s. Two datagrams for each coordinator and message. A response waits up to 12 s.
+- **Cost.** Simulated, 90 texts on three seeds: the median time to a proof rose from 2.1 to 2.3 s with a hub latency of 0.08 s, and from 3.2 to 4.4 s with 0.35 s. Two datagrams for each coordinator and message.
 - **Follow-up.** The tester of this change, a model, found that one stalled reply stood as the round-trip time, so a proof waited 34 s once that peer had stopped. A sudden long sample is now measured again (`test_one_stalled_reply_does_not_delay_proofs_after_its_peer_has_stopped`).
-- **Follow-up.** The tester of this change, a model, found that on a slow uplink a joining coordinator stopped waiting before its peer could answer. It now waits for five times its registration time, up to 45 s, and so do a lone coordinator's first proofs (`test_order_during_a_slow_join_waits_for_the_online_peer`). **Still open:** a response waits only 12 s, and at a round trip of 1.2 s a first registration took longer on real processes. An error instead would misreport an order that is then sent.
+- **Follow-up.** The tester of this change, a model, found that on a slow uplink a joining coordinator stopped waiting before its peer could answer. It now waits for five times its registration time, up to 45 s, and so do a lone coordinator's first proofs (`test_order_during_a_slow_join_waits_for_the_online_peer`).
+- **Follow-up: the response's timeout.** A response waited only 12 s, and then confirmed the order. An error would misreport an order that is then sent, and a client would take status 202 for success. The response now waits as long as a proof does, and `100 Continue` keeps the connection open. The console restarts its timeout while the status counts a waiting entry. On real processes with an uplink delay of 2 s, 0.3.0 answered after 12 s with no second copy, and the fix after 23 s with one (`test_order_during_a_slow_join_has_a_second_copy_when_the_request_returns`).
+- **The same mistake elsewhere.** A first reply takes six round trips to the hub, so five registration times were too few at simulated latencies of 1.7 s; it is now seven. A peer's round trip counted as 0 until it was measured. A long entry was confirmed after eight requests while the peer's fetch was behind, and is now sent in fragments (`test_long_order_has_a_second_copy_at_a_peer_whose_fetch_makes_no_progress`).
+- **Cost of those.** After a start, a request can wait 45 s for the registration and 45 s for a peer. A lone coordinator's first proofs wait 40% longer. 0.3.0 ignores the fragments, and shows them as its log's `last_error`.
+- **Limit.** A coordinator that is reconnecting after an outage, or has not yet heard a peer that has just connected, is alone and does not wait.
