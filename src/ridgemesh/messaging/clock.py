@@ -52,6 +52,7 @@ class SteadyClock:
         self._boot_start_s = -math.inf  # The steady time of the node's first start after the boot.
         self._mesh_offsets_s: MeshOffsets = {}
         self._are_offsets_saved = False
+        self._gps_offset_s = -math.inf  # The time of the GPS receiver minus the steady time.
         if host is None:
             return
         checkpoint = read_checkpoint(store)
@@ -67,6 +68,14 @@ class SteadyClock:
         }
         self._mesh_offsets_s.setdefault(self._boot_start_s, {})
         self.save_checkpoint()
+
+    def record_gps_time(self, gps_time_s: float) -> None:
+        self._gps_offset_s = gps_time_s - self.get_steady_s()
+
+    def estimate_utc_s(self) -> float:
+        """Return the wall time, or the GPS time if that is later. A recipient corrects a fast clock."""
+        utc_s, gps_time_s = self._get_utc_s(), self.get_steady_s() + self._gps_offset_s
+        return gps_time_s if gps_time_s > utc_s + CLOCK_STEP_MIN_S else utc_s
 
     def record_mesh_time(self, timebase_id: bytes, mesh_time_s: float) -> bool:
         """Store a current reading of the mesh clock, and return whether it differs from the known ones."""

@@ -245,6 +245,7 @@ class Messenger:
         self._outbox.record_attachment(address, now_s)
 
     def confirm_clock(self, gps_time_s: float, now_s: float) -> None:
+        self._clock.record_gps_time(gps_time_s)
         self._outbox.confirm_clock(gps_time_s, now_s)
 
     def record_mesh_time(self, timebase_id: bytes, mesh_time_s: float, now_s: float) -> None:

@@ -40,7 +40,9 @@ class RecordFactory:
 
     def create_record(self, content: Content, is_emergency: bool) -> MessageRecord:
         """Return a new text, notice or point of interest."""
-        created_at_s = _round_time_s(self._context.get_utc_s())
+        has_fix = isinstance(content, Notice) and content.location  # It is dated by the record's time.
+        context = self._context
+        created_at_s = _round_time_s(context.clock.estimate_utc_s() if has_fix else context.get_utc_s())
         record = MessageRecord(created_at_s, 0, is_emergency, content, is_point=isinstance(content, Location))
         if self._context.incident_log:  # The record also follows those of other coordinators.
             self.reload_keys()
@@ -107,7 +109,7 @@ class RecordFactory:
         age_s = self._context.clock.estimate_age_s(message.created_at_s, message.clock_offset_s)
         fix_key = self._last_fix_key if message.fix_order_key is None else message.fix_order_key
         lag_s = (self._last_fix_key - fix_key) / SEQUENCE_COUNT
-        return max(age_s + message.created_at_s - message.written_at_s, lag_s) <= PROMPT_AGE_S_MAX
+        return max(age_s + max(0, message.created_at_s - message.written_at_s), lag_s) <= PROMPT_AGE_S_MAX
 
     def _draw_key(self, time_s: int) -> int:
         return time_s * SEQUENCE_COUNT + self._context.random.randrange(SEQUENCE_COUNT)
