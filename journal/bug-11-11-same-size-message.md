@@ -6,12 +6,12 @@
 
 **Cause.** A retry is encrypted anew, so the gateway sees only its size.
 
-**Fix.** Partly fixed. A suspected retry passes if it leaves half of the handheld's burst, which admits a second short message. A third
-within 36 s, before any proof, is still dropped.
+**Fix.** Partly fixed. A suspected retry passes if it leaves half of the handheld's burst. A short one, of at most a quarter of the burst, passes if it leaves room for one more,
+so the documented three short messages pass whatever their sizes. A fourth, or a second long one, within 36 s and before any proof is still dropped.
 
-Without the filter, the four retries of one stock message would use the whole burst, and the next stranger would lose its message instead.
+Without the filter, the four retries of one stock message would use the whole burst, and the next stranger would lose its message instead. The gateway sees the same packets in both cases.
 
-**Test.** `tests/gateway/test_outsider_limits.py`: `test_second_stranger_s_message_of_the_same_size_is_admitted`, simulated. Each fails at
-f8f1a7b. `test_third_stranger_s_message_of_the_same_size_is_admitted` is an expected failure.
+**Test.** `test_third_stranger_s_message_of_the_same_size_is_admitted` in `tests/gateway/test_outsider_limits.py`, simulated.
+`test_second_stranger_s_long_message_of_the_same_size_is_admitted` is an expected failure.
 
-**Cost.** One retry of a short message can cross the radio.
+**Cost.** Two or three retries of a short message can cross the radio, and leave less of the burst for a long message that follows.

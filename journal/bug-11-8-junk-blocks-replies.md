@@ -18,3 +18,6 @@ minute still gets 16 s of airtime each time, and a stranger that sends valid mes
 `test_flood_that_the_handheld_can_decrypt_opens_a_reply_link` in `tests/messaging/lxmf/test_link_lifetimes.py` bounds the airtime.
 
 **Cost.** A stranger's sixth message in five minutes is shown, but proven only at a later retry.
+
+**Why no fix exists.** The test's 60 junk packets and its reply are all random bytes of one size, so a gateway admits each with the same probability. Admitting all takes about 2 s of airtime
+for each second. A ratchet key at the gateway would tell them apart, but would let a captured gateway read the messages.

@@ -16,7 +16,6 @@
 | cb84510 | The power-loss rig records each boot as a crash. | In a scripted run of the checker, the old form reported a reply that the gateway held at the power loss. Both report one that is dropped a second after the boot. | The old rig was wrong. It cannot see when an outage starts, so the excuse covers a reply that arrives before the boot. |
 | 525e04e | That rig reads an uplink 1 s late, and expects an outsider's point of interest as text. | In a scripted run, tunnels seen before the boot give a false violation, and absent tunnels still give a true one. The text is documented, and is compared exactly. | The old rig was wrong, and the new one is as strict. Neither change was run on virtual machines again. |
 | 7e6b4d2 | An SOS delay is measured within a shift. | By reading only: the old check counted time off duty. The limit is still 180 s, and a default shift lasts 210 s. | The old check was wrong. Only a start in a shift's last 180 s can go unjudged. |
-| 0c8891b | A first text to a stock client had 240 s instead of 120 s, and by accident 360 s instead of 240 s in the stamps test. | With 120 s, 4 of 10 runs of the two tests failed. Over two hops, the passing texts took 113 to 115 s. The documented first attempt uses AES-256, which rns 0.9.3 cannot read. | **Not restored.** The limit is now 200 s, which is 120 s plus that attempt's timeout, and 240 s again with stamps. 10 of 10 runs pass. |
+| 0c8891b | A first text to a stock client had 240 s instead of 120 s, and by accident 360 s instead of 240 s in the stamps test. | With 120 s, 4 of 10 runs of the two tests failed. Over two hops, the passing texts took 113 to 115 s. The first attempt used only AES-256, which rns 0.9.3 cannot read. | Restored to 120 s, and to 240 s with stamps. A peer that announces a ratchet now gets the first attempt with both ciphers (`test_first_text_needs_no_timeout_to_find_the_cipher`). |
 
-**Cost:** None. The first text to a client with only AES-128 still takes about two minutes over two hops. A node cannot tell which cipher a client has, and trying
-AES-128 first would move the delay to clients that have only AES-256.
+**Cost:** One more packet for the first message to each such peer. Trying AES-128 first would only have moved the delay to clients that have only AES-256.

@@ -25,3 +25,9 @@ heard.
 The tester of these fixes, a model, showed that a long call-out still waited for absent members if its coordinator had started after the
 others attached. The coordinator now asks the gateways for their handhelds, at most every 5 minutes, and serves those first. The test is
 `test_long_callout_goes_first_to_members_that_attached_before_the_coordinator_started`.
+
+A handheld cannot ask the gateways, so its long group message, or one that was pending at its restart, still waited. It now broadcasts a presence query when its window stalls, and serves those that answer.
+That costs one broadcast and 15 bytes from each listed handheld that is on. Asking a coordinator would be cheaper, but needs one on duty, and lists radios for hours after they are switched off.
+On real processes, with 5 of 131 recipients on, all five had the text after 203 s; with 0.3.0, one had it after 300 s. Without an uplink there is no broadcast, and the wait remains.
+
+The test is `test_handheld_s_unicast_group_message_soon_reaches_a_member_that_it_never_heard`. It moved to the simulator, with the same limit, because its former rig has no gateway and drops broadcasts.

@@ -34,7 +34,13 @@ newest is shown at once, but its proof takes one more round trip, with a status 
 resend, which `test_resend_keeps_its_date_and_is_shown_once` caught. A sender that holds the proof of a later message now confirms its
 keys in advance, in 2 bytes.
 
-**Still open.** The last tester of recorded histories also reversed two orders by correcting the recipient's slow clock in a reboot, which counted as the key's age.
-Time without power now counts only while the key lies in the recipient's future. So a countermand from a slower clock stays below its order if its author lacked that
-order and the recipient was off for longer than the clocks differ. The recipient cannot tell the two cases apart. `tests/messaging/test_resend_order.py` has both.
-Likewise, an order whose author's clock stopped without power overtook its countermand. A message of unknown age now keeps its key, even if it is the countermand.
+**After a reboot.** The last tester of recorded histories also reversed two orders by correcting the recipient's slow clock in a reboot, which counted as the key's age.
+Release 0.3.0 therefore omitted the time without power, and an author whose clock had stopped kept its keys. Both left a countermand from a slower clock below its order.
+
+Both ends now take that time from the mesh clock ([5.7](bug-5-7-time-without-power.md)). If the timebase has changed, the recipient asks the key's author for its time. That costs one round trip,
+or two of the sender's timeouts before the proof if the author is away. On real processes, with a skew of 90 s, 0.3.0 marked the countermand as late and this version did not.
+The tests are `test_countermand_of_the_next_shift_is_newest_after_a_reboot` and `test_countermand_from_a_slower_clock_is_newest_at_a_recipient_that_was_off`, both simulated.
+
+**Still open.** If no timebase survived and the first author is away, two histories give the same readings on every remaining clock: that author was fast and the recipient was off,
+or it was right and the recipient's slow clock was corrected. They need opposite orders, so no rule serves both. The last case of the second test is the expected failure.
+Without a timebase, an author whose clock stopped without power also still keeps its keys.

@@ -22,6 +22,17 @@ earlier reception or GPS report shows that it was slow.
 The tester of these fixes, a model, revived an expired order with one text from a clock that was a day ahead. The earlier lag is now the
 median over the senders, without those that exceed the wall clock's whole step.
 
-**Test.** `tests/messaging/delivery/test_downtime.py`, simulated. Its first test fails at f8f1a7b.
+**A correction during the reboot.** Release 0.3.0 failed a message early in that case, and sent an expired one from a clock that stops without power. Relays and gateways keep the mesh clock
+while a host is off. Each endpoint now stores, for its last 32 boots, that clock's offset from the steady clock, and the difference of two offsets is the downtime. A coordinator asks the gateways
+for the mesh time. For its shared messages the result only limits the age, because one from a peer's log can seem to predate the boot.
+On real processes, with a clock 2 hours slow, a handheld and a coordinator each failed the message with 0.3.0 and delivered it with this version.
 
-**Cost.** A reboot that moves the clock past a message's expiry delays that message by up to 120 s.
+An order also once failed 41 s late. The expiry followed the earlier of the two clocks, so the transit time of the confirming message was added to it. It now follows the node's own clock.
+`test_delayed_confirmation_postpones_no_expiry` shows that cause; the original run was not repeated.
+
+**Still open.** A node that heard no clock before its shutdown, or only a timebase that has ended, has the same disk and the same inputs after two hours without power as after a correction by two hours.
+It fails the message, because a reported failure does less harm than an order from last week. `test_clock_correction_during_a_reboot_is_no_downtime` is that case, and an expected failure.
+
+**Test.** `tests/messaging/delivery/test_downtime.py` and `test_mesh_downtime.py`, simulated.
+
+**Cost.** A reboot that moves the clock past a message's expiry delays that message, or its failure, by up to 120 s. Each coordinator exchanges one packet a minute with each gateway.

@@ -55,8 +55,14 @@ def test_overtaken_order_stays_older_after_a_reboot_corrects_the_recipient_s_clo
     assert texts == [("Enter", True), ("Do NOT enter", False)]
 
 
-@pytest.mark.parametrize("skew_s", [3600, 900])
-def test_countermand_from_a_slower_clock_is_newest_at_a_recipient_that_was_off(skew_s):
+NO_SECOND_CLOCK = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no clock spans the downtime")
+
+
+@pytest.mark.parametrize(
+    ("skew_s", "is_base_online"),
+    [(3600, True), (900, True), (3600, False), pytest.param(900, False, marks=NO_SECOND_CLOCK)],
+)
+def test_countermand_from_a_slower_clock_is_newest_at_a_recipient_that_was_off(skew_s, is_base_online):
     network = MemberNetwork(3, overrides={index: {"role": Role.COORDINATOR} for index in (1, 2)})
     handheld, base, post = network.endpoints
     base.clock_error_s = skew_s
@@ -64,7 +70,7 @@ def test_countermand_from_a_slower_clock_is_newest_at_a_recipient_that_was_off(s
         endpoint.reboot_host()
     base.send_message(handheld, "Enter")
     network.advance_time(60)
-    handheld.is_online = False
+    handheld.is_online, base.is_online = False, is_base_online
     del network.timer_owners[handheld.short_address]
     network.advance_time(600)
     post.send_message(handheld, "Do NOT enter")
