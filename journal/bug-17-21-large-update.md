@@ -18,9 +18,10 @@
   On six simulated seeds, three orders took 159 to over 400 s before, 130 to 229 s without the burst, 98 to 135 s with beacons first as well, and 31 to 47 s with the smaller share, against 5 s with no update.
 - **The revocation.** A relay or gateway now refuses the members that an early grant lists, until its roster has every change before that key. The list has 42 addresses instead of 16, unless the MTU is below 148 bytes.
   With that alone, the second relay took up to 686 s, because it was never eight updates behind the first, and six additions delayed a revocation by 557 s at a 10% duty cycle.
-  A router therefore also requests the early grant at the second update that needs several chunks. In 32 simulated runs with 3 to 120 additions, both relays then refused the device after 17 to 262 s.
+  A node therefore also requests the early grant at the second update that needs several chunks, and [always under a duty cycle](bug-18-86-long-update-delays-orders.md).
+  In 32 simulated runs with 3 to 120 additions, both relays then refused the device after 17 to 137 s. On real processes with 60 additions, a relay had the grant after 11 s, and rejected the frames that one on 0.3.0 accepted.
   A request at the first such update took at most 119 s, but let the key overtake a single addition or command key, and was rejected.
   Only a member with the new key vouches for the list. A captured one can have a neighbor refuse others until the roster arrives, but it can disrupt routing anyway. Handhelds and coordinators therefore ignore the list, except for their own grants.
   A signature of the authority for each revocation would need a new roster format.
-- **What remains.** Additions are as slow as before: 120 of the longest took 80 minutes to the second relay, and 149 at a 10% duty cycle, where their chunks use all of their share.
+- **What remains.** Additions are as slow as before: 120 of the longest took 82 minutes to the second relay, and 163 at a 10% duty cycle, where their chunks use all of their share.
   Revocations that are too many to list still wait for the roster, which an expected failure shows.

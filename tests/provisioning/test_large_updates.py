@@ -32,8 +32,9 @@ def spread_requests_as_in_a_large_district(monkeypatch):
 
 
 @pytest.mark.slow
-def test_key_overtakes_a_long_update_but_reaches_no_revoked_device():
-    simulation = create_district(radio={"duty_cycle_percent": 10}, startup_s=600)
+@pytest.mark.parametrize("seed", [1, 13, 31])
+def test_key_overtakes_a_long_update_but_reaches_no_revoked_device(seed):
+    simulation = create_district(seed, radio={"duty_cycle_percent": 10}, startup_s=600)
     (distant, lost, near), (base,) = simulation.handhelds, simulation.coordinators
     additions = (create_addition(Role.HANDHELD, f"new {index}") for index in range(120))
     publish_changes(simulation.district, base.host, *additions)

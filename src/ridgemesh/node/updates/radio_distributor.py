@@ -46,7 +46,7 @@ _BOOT_INTERVAL_S = 30.0  # A handheld that starts during a transition sends with
 _ROUTER_SILENCE_MAX_S = 1200.0  # A handheld advertises once no router has done so for half to all of this.
 _TRIGGER_INTERVAL_S = 15.0  # Between advertisements that other nodes' frames cause.
 _RESPONSE_AIRTIME_SHARE = 0.3
-_CHUNK_DUTY_CYCLE_SHARE = 0.5  # Messages keep the rest.
+_CHUNK_DUTY_CYCLE_SHARE = 0.4  # Requests, advertisements, beacons and messages need the rest.
 _BOOT_CHUNK_SHARE = 0.2  # After a start, beacons and attachments need the credit first.
 _CHUNK_BURST_S = 180.0  # The time in which the duty cycle's credit fills.
 _UPDATE_COUNT_BEFORE_KEY_MAX = 8
@@ -319,7 +319,7 @@ class RadioDistributor:
         if message.version[0] > self._membership.roster.number + _UPDATE_COUNT_BEFORE_KEY_MAX:
             self._long_update_end_number = message.version[0]
             self._early_epoch = max(self._early_epoch, message.version[1])
-        if message.message_type == UpdateType.UPDATE_CHUNK and not self._is_handheld:
+        if message.version[0] > self._membership.roster.number:
             self._limit_updates_before_key(message)
         is_useful = is_usable and updater.receive_response(sender, message, now_s)
         # A long run of other nodes' chunks must not postpone a handheld's request for the key.
@@ -349,13 +349,16 @@ class RadioDistributor:
             window_s = _ROUTER_WINDOW_S if is_addressed else self._compute_window_s(now_s)
             self._request_due_s = now_s + self._draw_delay_s(0, window_s) + self._draw_request_backoff_s()
 
-    def _limit_updates_before_key(self, chunk: UpdateMessage) -> None:
-        """A router needs revocations within minutes, so it waits for only one update of several chunks."""
-        if len(chunk.payload) == CHUNK_HEADER.size + _CHUNK_BYTES:
-            number, _, _ = CHUNK_HEADER.unpack_from(chunk.payload)
+    def _limit_updates_before_key(self, message: UpdateMessage) -> None:
+        """The key and the revocations are urgent, so they wait for only one update of several chunks."""
+        is_chunk = message.message_type == UpdateType.UPDATE_CHUNK
+        if self._parameters.duty_cycle_percent < 100:  # Even one chunk can wait for minutes.
+            self._early_epoch = max(self._early_epoch, message.version[1])
+        elif is_chunk and len(message.payload) == CHUNK_HEADER.size + _CHUNK_BYTES:
+            number, _, _ = CHUNK_HEADER.unpack_from(message.payload)
             self._first_multipart_number = self._first_multipart_number or number
             if number != self._first_multipart_number:
-                self._early_epoch = max(self._early_epoch, chunk.version[1])
+                self._early_epoch = max(self._early_epoch, message.version[1])
 
     def _take_request(self, now_s: float) -> UpdateMessage:
         server = self._server
@@ -374,7 +377,20 @@ class RadioDistributor:
                 return request._replace(message_type=UpdateType.EARLY_KEY_REQUEST)
         else:
             self._early_request_count = 0
+            self._request_due_s += self._compute_chunk_delay_s()
         return request
+
+    def _compute_chunk_delay_s(self) -> float:
+        """Return how long a duty cycle delays each chunk of a long update. Earlier retries waste credit."""
+        duty_cycle = self._parameters.duty_cycle_percent / 100
+        if (
+            self._is_handheld
+            or duty_cycle == 1
+            or self._updater.version[1] < self._membership.roster.key_epoch
+        ):
+            return 0.0
+        airtime_s = self._parameters.get_airtime_s(_FRAME_OVERHEAD_BYTES + CHUNK_HEADER.size + _CHUNK_BYTES)
+        return airtime_s / (duty_cycle * _CHUNK_DUTY_CYCLE_SHARE)
 
     def _take_advertisement(self, now_s: float) -> UpdateMessage | None:
         if self._is_handheld and self._updater.is_excluded:
