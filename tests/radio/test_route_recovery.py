@@ -40,7 +40,8 @@ def test_packets_for_an_absent_handheld_hold_no_other_message_back():
     assert mesh["g0"].radio.get_status(mesh["g0"].get_time_s())["packets_dropped"] == 12
 
 
-@pytest.mark.parametrize("seed", [*range(3), 14, 29, 47])  # The last three have many collisions.
+# Seeds 14, 29 and 47 have many collisions. In seed 138, two frames of the gateway have the same id.
+@pytest.mark.parametrize("seed", [*range(3), 14, 29, 47, 138])
 def test_replies_that_are_sent_once_reach_a_handheld_behind_relays_after_a_restart(seed):
     simulation = create_simulation(seed, relay_count=2, gateway_count=2, handheld_count=1, outsider_count=1)
     (handheld,), (outsider,), gateway = simulation.handhelds, simulation.outsiders, simulation.gateways[0]
@@ -53,3 +54,17 @@ def test_replies_that_are_sent_once_reach_a_handheld_behind_relays_after_a_resta
         simulation.advance_time(10)
     simulation.crash_node(outsider)
     simulation.wait_until(lambda: len(handheld.list_inbox_contents()) == 3, 180)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_order_reaches_an_idle_handheld_of_a_large_roster_after_its_only_gateway_restarts(seed, monkeypatch):
+    simulation = create_simulation(seed, handheld_count=1, startup_s=300)
+    monkeypatch.setattr(
+        "ridgemesh.radio.routing.handheld._UPDATE_WINDOW_PER_MEMBER_S", 200
+    )  # As 600 members.
+    reboot_nodes(simulation, simulation.gateways)
+    wait_until_online(simulation, simulation.gateways[0])
+    simulation.advance_time(5)
+    assert_delivered(
+        simulation, simulation.coordinators[0], simulation.handhelds[0], 40, priority="emergency"
+    )

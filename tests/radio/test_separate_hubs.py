@@ -65,3 +65,20 @@ def test_handheld_converses_with_a_coordinator_and_outsiders_on_both_hubs(
     for outsider in simulation.outsiders:
         assert_delivered(simulation, outsider, handheld, 300)
     assert_two_way_contact(simulation, handheld, coordinator, 120)
+
+
+@pytest.mark.parametrize("relays", [[], RELAYS[:1]])
+def test_gateway_on_a_hub_without_a_coordinator_relays_through_its_neighbor(relays, seed=1):
+    links = create_chain("gateway1", "gateway0", *relays, "handheld0")
+    simulation = create_simulation(seed, links=links, backbone={"announces_per_s": 0.1}, outsider_count=1)
+    (handheld,), (coordinator,) = simulation.handhelds, simulation.coordinators
+    simulation.add_hub()
+    for name in "gateway0", "outsider0":
+        simulation.runner.backbone.start_outage(name)
+    simulation.advance_time(30)
+    assert_delivered(simulation, handheld, coordinator, 330, priority="emergency")
+    assert_two_way_contact(simulation, handheld, coordinator)
+    assert_delivered(simulation, handheld, simulation.outsiders[0])
+    simulation.runner.backbone.end_outage("gateway0")
+    simulation.wait_until(lambda: not simulation.gateways[0].node.radio.parent, 500)
+    assert_delivered(simulation, coordinator, handheld)

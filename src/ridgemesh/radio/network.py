@@ -7,9 +7,16 @@ from typing import Any
 
 from ridgemesh.core.arena import Arena, Region
 from ridgemesh.core.errors import InputError, MalformedPacketError
-from ridgemesh.core.payloads import is_outsider_contact
+from ridgemesh.core.payloads import COMMAND_ADDRESS, is_outsider_contact
 from ridgemesh.core.ports import ModemPort, RadioParameters
-from ridgemesh.core.radio_packet import PAYLOAD_BYTES_MAX, UPLINK_ADDRESS, Packet, PacketKind, is_for_outsider
+from ridgemesh.core.radio_packet import (
+    PAYLOAD_BYTES_MAX,
+    RETRY_TIMEOUT_S,
+    UPLINK_ADDRESS,
+    Packet,
+    PacketKind,
+    is_for_outsider,
+)
 from ridgemesh.crypto.roster import Role, Roster
 from ridgemesh.radio.access.congestion import CongestionControl
 from ridgemesh.radio.access.contention import ChannelAccess
@@ -95,6 +102,7 @@ class RadioNetwork:
         self._modem = Modem(context, modem, limiter, lambda: link.emergency_due_s)
         self._access = ChannelAccess(context, link, self._transceiver, self._modem, congestion)
         self._parent = 0
+        self._uplink_emergency_s = -math.inf  # When a gateway last took an emergency for command.
         self.route_change_count = 0  # Of a handheld. It includes each restart of its gateway.
 
     def set_district_keys(self, district_keys: Sequence[bytes]) -> None:
@@ -336,6 +344,8 @@ class RadioNetwork:
             self._forwarder.repeat_accepted_messages(now_s)
 
     def _deliver_packet(self, packet: Packet, now_s: float) -> bool:
+        if packet.is_emergency and packet.destination == COMMAND_ADDRESS:
+            self._uplink_emergency_s = now_s
         if packet.kind is not PacketKind.ROUTING:
             return self._deliver_upper_packet(packet, now_s)
         if isinstance(self._router, RelayRouter) and packet.destination == UPLINK_ADDRESS:
@@ -348,8 +358,8 @@ class RadioNetwork:
                 self._peers.send_heartbeat(self._forwarder.accepts_messages, report.lost_handhelds, now_s)
         return True
 
-    def _has_emergency_for_command(self) -> bool:
-        return any(
+    def _has_emergency_for_command(self, now_s: float) -> bool:
+        return now_s < self._uplink_emergency_s + RETRY_TIMEOUT_S or any(
             entry.is_emergency and entry.is_upward and not self._context.is_handheld(entry.destination)
             for entry in self._link.queue.list_entries()
         )
@@ -363,6 +373,8 @@ class RadioNetwork:
         else:
             if self._router.parent != self._parent:  # Such a report would erase the new route.
                 self._forwarder.remove_reports(self._context.own_address, now_s)
+            if self._parent and self._get_relay_router().has_own_uplink:
+                self._forwarder.deliver_waiting_packets(now_s)
             self._link.redirect_entries(self._parent, now_s)
         self._parent = self._router.parent
 
@@ -390,7 +402,9 @@ class RadioNetwork:
             self._peers.handle_timer(self._forwarder.accepts_messages, now_s)
         packets = []
         if now_s >= self._router.timer_s:
-            self._router.command_reach.compare_neighbors(self._has_emergency_for_command, now_s)
+            self._router.command_reach.compare_neighbors(
+                lambda: self._has_emergency_for_command(now_s), self._router.is_uplink_isolated, now_s
+            )
             self._forwarder.check_dropped_updates(now_s)
             self._forwarder.report_stalled_packets(now_s)
             may_await_route = isinstance(self._router, RelayRouter) and self._router.is_recovering_routes

@@ -160,7 +160,10 @@ class Transceiver:
         return acks
 
     def _seal_frame(self, frame: Frame, now_s: float) -> bytes:
-        """A handheld's frames have no sequence number, so a retry that would look like a replay is padded."""
+        """A handheld's frames have no sequence number, so a retry that would look like a replay is padded.
+
+        So is a frame whose id a queued packet has, because its acknowledgement would remove that packet too.
+        """
         authenticator = self._authenticator
         is_untimed = frame.beacon or (frame.is_for_nearby and not self._router.parent)
         while True:
@@ -170,7 +173,9 @@ class Transceiver:
                 if is_untimed
                 else authenticator.seal_frame(body, now_s)
             )
-            if authenticator.record_own_frame(data, now_s):
+            if authenticator.record_own_frame(data, now_s) and not self._link.is_frame_id_in_use(
+                get_frame_id(data), frame.hops
+            ):
                 return data
             frame = frame._replace(indications=frame.indications[:-1] + self._context.random.randbytes(1))
 
@@ -220,7 +225,7 @@ class Transceiver:
             self.rejected_count += 1
             if self._updates and (beacon or solicitation or frame.is_for_nearby):
                 self._updates.handle_stale_neighbor(frame.sender, now_s)
-            if role is Role.HANDHELD and isinstance(self._router, HandheldRouter):
+            if role is not None and isinstance(self._router, HandheldRouter):
                 self._router.observe_unverified_frame(frame, now_s)
             return None
         self.received_count += 1

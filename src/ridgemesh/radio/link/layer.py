@@ -225,6 +225,14 @@ class LinkLayer:
         is_paused = entry.is_upward and is_new_message(self.queue.read_packet(entry))
         return self._message_pause_end_s if is_paused and self._context.is_relay(next_hop) else -math.inf
 
+    def is_frame_id_in_use(self, frame_id: bytes, hops: Sequence[Hop]) -> bool:
+        """Return whether an acknowledgement of `frame_id` would count for a packet that is not in `hops`."""
+        return self.queue.contains_bytes(frame_id) and any(
+            _has_frame_id(entry.frame_ids, [frame_id])
+            and self.queue.read_packet(entry) not in (hop.packet for hop in hops)
+            for entry in self.queue.list_entries()
+        )
+
     def record_transmission(self, entries: Iterable[QueueEntry], frame_id: bytes, now_s: float) -> None:
         self.feedback.record_frame()
         for entry in entries:

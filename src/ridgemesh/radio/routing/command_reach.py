@@ -3,6 +3,7 @@
 import math
 from collections.abc import Callable
 
+from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.context import RadioContext
 from ridgemesh.radio.link.estimator import LinkEstimator
 from ridgemesh.radio.wire.frame import Frame
@@ -39,12 +40,29 @@ class CommandReach:
     def observe_beacon(self, frame: Frame) -> None:
         if frame.beacon and NO_COMMAND_NONCE in frame.beacon.nonces:
             self._mask |= self._get_bit(frame.sender)
+        elif self._is_restarted_isolated_gateway(frame):
+            self._mask |= self._get_bit(frame.sender)
+            self.end_hold_down()
         elif self._mask and reaches_command(frame):
             self._mask &= ~self._get_bit(frame.sender)
         if frame.beacon and SECONDARY_ROUTE_NONCE in frame.beacon.nonces:
             self._secondary_mask |= self._get_bit(frame.sender)
         elif self._secondary_mask:
             self._secondary_mask &= ~self._get_bit(frame.sender)
+
+    def _is_restarted_isolated_gateway(self, frame: Frame) -> bool:
+        """A gateway advertises a secondary route while its own uplink reaches no coordinator."""
+        return (
+            self.has_secondary_route(frame.sender)
+            and self._context.roster.get_role(frame.sender) is Role.GATEWAY
+            and frame.beacon is not None
+            and frame.beacon.uptime_s < _CLAIM_UPTIME_MIN_S
+            and SECONDARY_ROUTE_NONCE not in frame.beacon.nonces
+        )
+
+    @property
+    def has_alternative(self) -> bool:
+        return self._has_alternative
 
     def end_hold_down(self) -> None:
         self._has_alternative = True
@@ -58,15 +76,19 @@ class CommandReach:
     def is_avoided(self, relay: int) -> bool:
         return self._has_alternative and self.lacks_command(relay)
 
-    def compare_neighbors(self, has_emergency: Callable[[], bool], now_s: float) -> None:
+    def compare_neighbors(
+        self, has_emergency: Callable[[], bool], is_uplink_isolated: bool, now_s: float
+    ) -> None:
+        """With `is_uplink_isolated`, this node's own uplink is a further route without a coordinator."""
         neighbors = [
             other
-            for other in (self._neighbors if self._mask else ())
+            for other in (self._neighbors if self._mask or is_uplink_isolated else ())
             if other.root
             and (other.has_uplink or self.lacks_command(other.address))
             and not self._neighbors.is_lost(other, now_s)
         ]
-        if len({self.lacks_command(other.address) for other in neighbors}) < 2:
+        lacks_command = [self.lacks_command(other.address) for other in neighbors]
+        if all(lacks_command) or not (is_uplink_isolated or any(lacks_command)):
             self._difference_start_s, self._has_alternative = math.inf, False
             return
         self._difference_start_s = min(self._difference_start_s, now_s)

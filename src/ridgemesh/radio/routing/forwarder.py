@@ -4,7 +4,7 @@ import math
 from collections.abc import Callable
 
 from ridgemesh.core.errors import MalformedPacketError
-from ridgemesh.core.radio_packet import NEARBY_ADDRESS, UPLINK_ADDRESS, Packet, PacketKind
+from ridgemesh.core.radio_packet import NEARBY_ADDRESS, UPLINK_ADDRESS, Packet, PacketKind, is_for_outsider
 from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.broadcast import is_broadcast_part
 from ridgemesh.radio.context import RadioContext
@@ -237,6 +237,12 @@ class Forwarder:
             return self._link.enqueue_hops([turned_hop], now_s)
         if router.has_own_uplink:
             return self._deliver_whole_packet(packet, now_s)
+        is_outsider_packet = is_for_outsider(packet.kind, packet.destination)
+        if router.has_secondary_uplink and (is_outsider_packet or packet.kind is PacketKind.ATTACH):
+            if not self._deliver_whole_packet(packet, now_s):
+                return False
+            if is_outsider_packet and not router.tree.find_path(hop.relay):
+                return True  # It came by a secondary route, whose start sends the second copy.
         if packet.kind in _CONTROL_KINDS and router.ends_reports(packet.source):
             return packet.kind is PacketKind.ATTACH or self._deliver_packet(packet, now_s)
         if not router.parent and self._context.is_handheld(packet.destination):

@@ -52,6 +52,7 @@ _CLEAR_FRAME_COUNT = 3  # Replaces that margin without signal reports.
 _ABSENCE_INTERVAL_COUNT = 3  # A relay on a clear link is not missed for this many of its intervals.
 _MOVE_SILENCE_S = 25.0  # Of the registered relay, before another relay's appearance counts as a move.
 _TIMEBASE_SOLICITATION_COUNT = 5
+_URGENT_SOLICITATION_WINDOW_S = 5.0  # For a new timebase, if a packet waits or an outsider may reply.
 _MERGE_MEMBER_COUNT = 20  # In a larger roster, only a share of the handhelds reacts to each beacon.
 _CLOCK_LAG_MAX_S = 2.0  # A relay whose clock is further behind rejects some of this node's frames.
 _PEER_COUNT = 48
@@ -190,9 +191,18 @@ class HandheldRouter(Router):
                 self._report_contact(now_s)
 
     def observe_unverified_frame(self, frame: Frame, now_s: float) -> None:
-        """Without a relay, ask for the time of a handheld that seems to have a packet for this one."""
-        if not self.parent and any(hop.packet.destination == self._context.own_address for hop in frame.hops):
+        """Ask for the time of a node that seems to have a packet for this one."""
+        if not any(hop.packet.destination == self._context.own_address for hop in frame.hops):
+            return
+        if not self.parent and self._context.is_handheld(frame.sender):
             self.peer_time.request_beacon(frame.sender, now_s)
+        elif frame.sender == self.parent and self.solicitor.due_s < math.inf:
+            self._solicit_parent(_URGENT_SOLICITATION_WINDOW_S, now_s)
+
+    def _solicit_parent(self, window_s: float, now_s: float) -> None:
+        self.solicitor.reset_backoff(window_s)  # The link works, and the window allows for the others.
+        delay_s = self._context.draw_delay_s(0, window_s)
+        self.solicitor.start_soliciting(self.parent, _TIMEBASE_SOLICITATION_COUNT, now_s + delay_s)
 
     def _merge_timebases(self, relay: int, beacon: Beacon, now_s: float) -> None:
         """Gateways whose hubs are not connected cannot agree on the time over the backbone."""
@@ -274,10 +284,9 @@ class HandheldRouter(Router):
         if frame.sender == self.parent and not self.command_reach.is_avoided(self.parent):
             if not self.registered_relay or self.solicitor.is_answer(beacon, now_s):
                 return True
-            window_s = self._compute_shared_window_s() / 2
-            self.solicitor.reset_backoff(window_s)  # The link works, and the window allows for the others.
-            delay_s = self._context.draw_delay_s(0, window_s)
-            self.solicitor.start_soliciting(frame.sender, _TIMEBASE_SOLICITATION_COUNT, now_s + delay_s)
+            is_urgent = self._has_contact(now_s) or self._context.own_address in beacon.paging_requests
+            window_s = _URGENT_SOLICITATION_WINDOW_S if is_urgent else self._compute_shared_window_s() / 2
+            self._solicit_parent(window_s, now_s)
         has_uplink = frame.advertisement.has_uplink
         working_relays = [other for other in self.neighbors if not self.neighbors.is_overdue(other, now_s)]
         competitors = [other.address for other in working_relays if other.has_uplink >= has_uplink]

@@ -46,7 +46,10 @@ _ROUTE_RECOVERY_S = 240.0  # Leaves a waiting packet time for its other attempts
 
 
 class RelayRouter(Router):
-    """A gateway with an uplink is a root. Without any, a partition elects one root."""
+    """A gateway with an uplink is a root. Without any, a partition elects one root.
+
+    A gateway whose uplink reaches no coordinator joins a tree that does, and `has_own_uplink` is then False.
+    """
 
     def __init__(self, context: RadioContext, now_s: float) -> None:
         super().__init__(context, now_s)
@@ -54,7 +57,7 @@ class RelayRouter(Router):
         self.tree = RelayTree(context)
         self.beacons = BeaconSchedule(context, self.neighbors, now_s)
         self._last_hops = LastHopMonitor(context)
-        self.has_own_uplink = self.is_uplink_degraded = self._is_dense = False
+        self.has_own_uplink = self._is_uplink_available = self.is_uplink_degraded = self._is_dense = False
         self.is_command_reachable = True  # Over its own uplink.
         self._root_cost = 0.0
         self.path_version = context.random.getrandbits(8)
@@ -73,6 +76,15 @@ class RelayRouter(Router):
         return self.has_own_uplink or super().has_uplink
 
     @property
+    def is_uplink_isolated(self) -> bool:
+        return self._is_uplink_available and not self.is_command_reachable
+
+    @property
+    def has_secondary_uplink(self) -> bool:
+        """Whether this gateway is a relay in another tree, and uses its uplink only for outsiders."""
+        return self._is_uplink_available and not self.has_own_uplink
+
+    @property
     def busy_share(self) -> float:
         return self.beacons.busy_share
 
@@ -81,10 +93,9 @@ class RelayRouter(Router):
         return max(self._reporter.due_s, self.budget.ready_s, self._first_report_s)
 
     def set_uplink_available(self, is_available: bool, now_s: float) -> None:
-        self.has_own_uplink = is_available
+        self._is_uplink_available = is_available
         if is_available:
             self.is_recovering_routes, self._recovery_start_s = True, now_s
-        self.beacons.set_uplink_available(is_available)
         self._update_parent(now_s)
 
     def create_advertisement(self, congestion_level: float, now_s: float) -> Advertisement:
@@ -132,7 +143,11 @@ class RelayRouter(Router):
                 )
             )
         ]
-        self.parent = 0 if self.has_own_uplink else self._select_parent(candidates, move_count, now_s)
+        if self._is_uplink_available:
+            candidates = list(filter(self._is_better_than_uplink, candidates))
+        self.parent = self._select_parent(candidates, move_count, now_s)
+        self.has_own_uplink = self._is_uplink_available and not self.parent
+        self.beacons.set_uplink_available(self.has_own_uplink)
         position = self.parent, self.root, self.has_uplink
         if position != self._position:
             if self._position[0] not in (0, self.parent):
@@ -143,9 +158,17 @@ class RelayRouter(Router):
                 self._handle_path_change(now_s)
             self._position = position
         was_advertised = self.secondary_route.is_advertised
-        self.secondary_route.select_next_hop(self.parent, self.tree.list_children(own_address), now_s)
+        if self.has_secondary_uplink:
+            self.secondary_route.select_own_uplink()
+        else:
+            self.secondary_route.select_next_hop(self.parent, self.tree.list_children(own_address), now_s)
         if self.secondary_route.is_advertised != was_advertised:
             self.beacons.restart_beacons(now_s)
+
+    def _is_better_than_uplink(self, neighbor: Neighbor) -> bool:
+        reach = self.command_reach
+        reaches_command = neighbor.has_uplink and not reach.lacks_command(neighbor.address)
+        return self.is_uplink_isolated and reach.has_alternative and reaches_command
 
     def _select_parent(self, candidates: list[Neighbor], move_count: float, now_s: float) -> int:
         """A move has the whole subtree report, so the hysteresis grows with the recent `move_count`."""

@@ -42,6 +42,11 @@ class Router(ABC):
         return parent is not None and parent.has_uplink
 
     @property
+    def is_uplink_isolated(self) -> bool:
+        """Whether this node has an uplink of its own that reaches no coordinator."""
+        return False
+
+    @property
     @abstractmethod
     def busy_share(self) -> float:
         """The share of time in which the channel of this node's cell has lately been in use."""

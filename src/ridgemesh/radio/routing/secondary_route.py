@@ -44,6 +44,9 @@ class SecondaryRoute:
             rank, _, address = min(ranks)
             self.next_hop, self.is_advertised = address * (address != parent), rank < 2
 
+    def select_own_uplink(self) -> None:
+        self.next_hop, self.is_advertised = 0, True
+
     def get_next_hop(self, entry: QueueEntry) -> int:
         """Return 0 unless the next attempt of `entry` takes this route."""
         is_used = self.next_hop and entry.is_first_outsider_copy and entry.attempt_count < _ATTEMPT_COUNT_MAX
