@@ -32,14 +32,7 @@ def test_session_stays_ready_and_reconnects(hub):
     driver.wait_for_reports(2, timeout_s=15)
 
 
-LACKS_HUB_ID = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="an echo request needs the hub's id"
-)
-
-
-@pytest.mark.parametrize(
-    "hub", ["ours", pytest.param("stock", marks=[pytest.mark.interop, LACKS_HUB_ID])], indirect=True
-)
+@pytest.mark.parametrize("hub", ["ours", pytest.param("stock", marks=pytest.mark.interop)], indirect=True)
 def test_session_that_starts_during_the_flood_registers_at_a_quiet_hub(hub):
     driver = SessionDriver(hub, is_paced=True)
     start_flood(hub, driver.identity.address)

@@ -6,6 +6,7 @@ transport id, and tells whether the hub restored the tunnel.
 
 Other clients' requests for the same address postpone a stock hub's answer without limit. A repeated probe
 therefore comes with an echo request: a data packet to the node's own address, which the hub routes back.
+That needs the hub's id, which is in the path response for an auxiliary address that no other client knows.
 
 The node's own announce is also a checkpoint. A newer one follows the owner's announces on the same
 stream, so a hub that returns the latest checkpoint has received, and still holds, all of them.
@@ -19,6 +20,7 @@ import math
 from collections.abc import Callable
 from contextlib import suppress
 from enum import StrEnum
+from hashlib import sha512
 from random import Random
 from typing import Any
 
@@ -353,6 +355,14 @@ class UplinkSession:
             nonce = self._random.randbytes(_ECHO_NONCE_BYTES)
             self._echo_request = BackbonePacket(PacketType.DATA, address, nonce, transport_id=hub_id)
             self._write_packet(self._echo_request)
+        if not (self.is_ready or self._echo_hub_id) and self._probe_count == _ECHO_PROBE_COUNT_MIN:
+            self._request_hub_id(now_s)
+
+    def _request_hub_id(self, now_s: float) -> None:
+        """Install the path of the auxiliary address, which the hub does not rebroadcast, and request it."""
+        identity = Identity(sha512(b"ridgemesh auxiliary address" + self._identity.private_key).digest())
+        self._write_announce(create_announce(identity, 1).to_packet(is_path_response=True), now_s)
+        self._write_packet(create_path_request(identity.address, self._random))
 
     def _publish_address(self, now_s: float) -> None:
         self._announced_at_s = now_s
