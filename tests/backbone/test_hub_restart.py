@@ -14,7 +14,7 @@ from ridgemesh.daemon import hub_server
 from ridgemesh.node.config import TcpAddress
 
 
-def test_transport_id_depends_on_the_address_and_not_on_the_start(monkeypatch):
+def test_transport_id_depends_on_the_address_and_not_on_the_start(monkeypatch, tmp_path):
     async def open_listener(create_connection, address):
         return None, address
 
@@ -26,6 +26,10 @@ def test_transport_id_depends_on_the_address_and_not_on_the_start(monkeypatch):
     monkeypatch.setattr(hub_server, "open_listener", open_listener)
     first_id, second_id, other_id = (asyncio.run(start_hub(port)) for port in (4242, 4242, 4243))
     assert first_id == second_id != other_id
+
+    (tmp_path / "machine-id").write_text("another machine with the same host name")
+    monkeypatch.setattr(hub_server, "MACHINE_ID_PATH", tmp_path / "machine-id")
+    assert asyncio.run(start_hub(4242)) != first_id
 
 
 def connect_clients(hub):

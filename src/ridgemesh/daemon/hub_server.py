@@ -4,8 +4,10 @@ import asyncio
 import itertools
 import socket
 from collections.abc import Sequence
+from contextlib import suppress
 from functools import partial
 from hashlib import sha256
+from pathlib import Path
 from random import SystemRandom
 
 from ridgemesh.backbone.framing import FLAG
@@ -18,6 +20,7 @@ from ridgemesh.daemon.reconnect import CONNECT_TIMEOUT_S, Reconnector
 from ridgemesh.daemon.tasks import wait_for_first
 from ridgemesh.node.config import TcpAddress
 
+MACHINE_ID_PATH = Path("/etc/machine-id")
 CONNECTION_COUNT_MAX = 900  # Below the common default limit of 1,024 file descriptors.
 WRITE_BUFFER_BYTES_MAX = 262_144
 PEER_WRITE_BUFFER_BYTES_MAX = 4_194_304  # The paths of 16,000 announces. Losing one ends the connection.
@@ -29,6 +32,13 @@ _PEER_ERRORS = {
     PeerState.CONNECTING: "it does not answer as a ridgemesh hub with federation",
     PeerState.REFUSED: "it does not list this hub with --peer, or cannot connect to it",
 }
+
+
+def _read_machine_id() -> bytes:
+    """It distinguishes machines that have the default host name of their system."""
+    with suppress(OSError):
+        return MACHINE_ID_PATH.read_bytes()
+    return b""
 
 
 class HubServer:
@@ -58,7 +68,7 @@ class HubServer:
         if address.port:
             # Downstream hubs keep addressing the transport id of an announce, so a restart must keep it.
             name = f"ridgemesh hub {socket.gethostname()} {address}"
-            self.hub.transport_id = sha256(name.encode()).digest()[:ADDRESS_BYTES]
+            self.hub.transport_id = sha256(name.encode() + _read_machine_id()).digest()[:ADDRESS_BYTES]
         self._listener, bound_address = await open_listener(
             lambda: _ClientConnection(self, next(self._connection_ids)), address
         )
