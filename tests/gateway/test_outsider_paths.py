@@ -35,6 +35,18 @@ def test_outsider_s_path_request_fetches_the_announce_of_an_idle_handheld(is_for
     rig.assert_reachable_by_outsider(rig.handhelds[3])
 
 
+def test_path_requests_for_every_handheld_keep_the_request_interval_of_a_shared_channel():
+    rig = Rig(gateway_count=1, handheld_count=30)
+    (gateway,) = rig.gateways
+    gateway.is_dense = True
+    for handheld in rig.handhelds:
+        gateway.attach_handheld(handheld, sends_announce=False)
+    for handheld in rig.handhelds:
+        gateway.inject_packet(create_path_request(rig.identities[handheld].address, rig.random))
+        rig.advance_time(10)
+    assert 0 < gateway.boundary.get_status()["handhelds"]["announces_requested"] <= 5
+
+
 def test_one_client_s_flood_evicts_no_other_link_or_reverse_entry(monkeypatch):
     for name in "LINK_COUNT_MAX", "REVERSE_COUNT_MAX":
         monkeypatch.setattr(transport, name, 40)

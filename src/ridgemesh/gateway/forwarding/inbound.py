@@ -90,7 +90,7 @@ class InboundForwarder:
         if packet.destination != PATH_REQUEST_ADDRESS or entry is None or not entry.is_attached:
             return Verdict.UNLISTED
         if entry.path_state != PathState.CONFIRMED and not entry.needs_path:
-            self._paths.prioritize_path(address, entry, now_s)
+            self._paths.prioritize_requested_path(address, entry, now_s)
         self._paths.receive_path_request(address, entry, now_s)
         return Verdict.ADMITTED
 

@@ -45,6 +45,7 @@ _PROBES_PER_SWEEP_MAX = 100
 _REPROBE_SWEEPS = 16  # How often a path that is missing, or owned by another gateway, is probed.
 _REQUEST_BACKOFF_S = 30.0  # It doubles with each unanswered request.
 _REQUEST_COUNT_MAX = 7
+_PRIORITY_BURST_COUNT = 3  # Handhelds that path requests from the backbone may prioritize at once.
 # Added between requests that no outsider awaits: where all gateways share a channel, and after a long route.
 _DENSE_REQUEST_DELAY_S = 240.0
 _REQUEST_DELAY_PER_HOP_S = 20.0
@@ -89,6 +90,7 @@ class PathStateMachine:
         self._sweep_time_s = self._announce_time_s = math.inf
         self._request_allowed_s = now_s
         self._idle_delay_s = 0.0  # From then until a request that no outsider awaits.
+        self._priority_refill_s = now_s  # When all of `_PRIORITY_BURST_COUNT` is available again.
         self._booted_at_s = now_s
         self._holdoff_s = IDLE_HOLDOFF_S
 
@@ -145,6 +147,16 @@ class PathStateMachine:
         """Note that the handheld is about to write to an outsider, who verifies it with its announce."""
         entry.needs_path = entry.path_state != PathState.CONFIRMED
         self._whitelist.update_entry(EntryKind.LOCAL, address, entry, now_s)
+
+    def prioritize_requested_path(self, address: bytes, entry: LocalEntry, now_s: float) -> None:
+        """Anyone can request a path, so after a burst this keeps the interval of idle handhelds' requests."""
+        if entry.path_state != PathState.PUBLISH_DUE:  # That step costs no airtime.
+            interval_s = REQUEST_INTERVAL_S + self._idle_delay_s
+            refill_s = max(self._priority_refill_s, now_s) + interval_s
+            if refill_s > now_s + _PRIORITY_BURST_COUNT * interval_s:
+                return
+            self._priority_refill_s = refill_s
+        self.prioritize_path(address, entry, now_s)
 
     def record_reverse_path(self, address: bytes, now_s: float) -> None:
         """Become the one gateway that sends the handheld's proofs: another would consume the hub's entry."""
