@@ -256,6 +256,7 @@ class Salvager:
         if table == "inbox":  # A better copy of a notice takes over its row, with another id.
             names += ["row_id", "sender", "notice_kind", "notice_id", "author"]
             condition += " OR (row_id, sender, notice_kind, notice_id) = (?, ?, ?, ?) AND author IS ?"
+            condition += " AND notice_kind != 'answer'"  # Every answer has the `notice_id` of its call-out.
         query = f"SELECT {', '.join(row)} FROM {table} WHERE {condition}"
         return next(map(dict, self._store.execute_statement(query, *map(row.get, names))), None)
 
