@@ -87,6 +87,21 @@ def test_incomplete_last_commit_is_damage_only_if_it_was_synced(path, files):
         assert start_on_file(path) == (TEXTS, 1)
 
 
+def test_lost_log_is_reported_if_the_shared_index_shows_its_commits(path, files):
+    for log in {}, {"-wal": b""}, {"-wal": bytes(len(files["-wal"]))}:
+        write_files(path, {"": files[""], "-shm": files["-shm"]} | log)
+        assert start_on_file(path) == ([], 1)
+
+
+def test_lost_log_is_no_damage_after_a_checkpoint(path):
+    with closing(open_database(path)) as database:
+        add_texts(database, TEXTS)
+        database.execute("PRAGMA wal_checkpoint")
+        files = {suffix: Path(f"{path}{suffix}").read_bytes() for suffix in ("", "-shm")}
+    write_files(path, files)
+    assert start_on_file(path) == (TEXTS, 0)
+
+
 def test_frames_of_an_earlier_log_and_of_a_rollback_are_no_damage(path):
     with closing(open_database(path)) as database:
         add_texts(database, TEXTS[:1])

@@ -16,7 +16,7 @@ PAGE_BYTES_DEFAULT = 4096
 _SECTOR_BYTES = 512
 _HEADER = struct.Struct(">I4xI4xQII")  # magic, page size, salt, checksum
 _FRAME_HEADER = struct.Struct(">IIQII")  # page number, page count if it ends a commit, salt, checksum
-_INDEX_HEADER = struct.Struct("=16xI12x8s")  # frames of the synced commits, salt
+_INDEX_HEADER = struct.Struct("=16xI12x8s56xI")  # frames of the synced commits, salt, checkpointed frames
 _WORD_MASK = 2**32 - 1
 _BIT_ERRORS = {sign << bit & _WORD_MASK for bit in range(32) for sign in (1, -1)}
 
@@ -58,15 +58,15 @@ def get_wal_size_bytes(database_path: Path) -> int:
 
 def read_wal(database_path: Path) -> WalContent:
     """This process may have no connection to `database_path`, because closing a file ends its locks."""
-    synced_count, index_salt = 0, b""
+    synced_count, index_salt, checkpointed_count = 0, b"", 0
     with suppress(OSError, struct.error), open(f"{database_path}-shm", "rb") as file:
-        synced_count, index_salt = _INDEX_HEADER.unpack(file.read(_INDEX_HEADER.size))
+        synced_count, index_salt, checkpointed_count = _INDEX_HEADER.unpack(file.read(_INDEX_HEADER.size))
     with suppress(FileNotFoundError), open(f"{database_path}-wal", "rb") as file:
-        return _read_frames(file, synced_count, int.from_bytes(index_salt))
-    return WalContent([], "")
+        return _read_frames(file, synced_count, int.from_bytes(index_salt), checkpointed_count)
+    return WalContent([], "it is missing" if synced_count > checkpointed_count else "")
 
 
-def _read_frames(file: BinaryIO, synced_count: int, index_salt: int) -> WalContent:
+def _read_frames(file: BinaryIO, synced_count: int, index_salt: int, checkpointed_count: int) -> WalContent:
     header, is_readable = read_sectors(file, 0, _HEADER.size)
     magic, page_bytes, salt, *checksum = _HEADER.unpack(header)
     byte_order = "<>"[magic & 1]
@@ -80,7 +80,7 @@ def _read_frames(file: BinaryIO, synced_count: int, index_salt: int) -> WalConte
             _FRAME_HEADER.unpack(read_sectors(file, start, _FRAME_HEADER.size)[0])[2] for start in offsets
         )
         salt = next(filter(None, salts), None)
-    synced_count *= salt == index_salt
+    synced_count *= salt == index_salt or (salt is None and synced_count > checkpointed_count)
 
     frames: list[WalFrame] = []
     for offset in offsets:
