@@ -38,6 +38,7 @@ from ridgemesh.node.factory import create_node
 from ridgemesh.node.files import (
     check_private_mode,
     convert_storage_errors,
+    remove_temporary_files,
     sync_directory,
     write_private_file,
 )
@@ -53,6 +54,7 @@ if TYPE_CHECKING:
 THREAD_STACK_BYTES = 2**20
 RESOLVER_THREAD_COUNT = 4
 PORT_FILE_RETRY_INTERVAL_S = 0.5
+FREE_SPACE_CHECK_INTERVAL_S = 1.0
 
 _logger = logging.getLogger(__name__)
 
@@ -80,8 +82,11 @@ class NodeService:
         self._integrations: dict[str, Integration] = {}
         self._uplink = TcpUplink(config.hubs, self._driver) if config.hubs else None
 
-    async def serve_forever(self) -> None:
-        """Run until cancelled, or raise the exception that stopped the node."""
+    async def serve_forever(self, may_reopen: bool = False) -> None:
+        """Run until cancelled, or raise the exception that stopped the node.
+
+        With `may_reopen`, a node that started on a full disk returns once there is free space.
+        """
         layout, config = self._provisioned.layout, self._provisioned.config
         with ExitStack() as resources:
             resources.enter_context(lock_directory(layout.directory))
@@ -105,6 +110,7 @@ class NodeService:
                 [
                     self._driver.stopped,
                     self._finish_database_check(),
+                    self._wait_for_free_space(context.endpoint if may_reopen else None),
                     *(client.maintain_connection() for client in clients),
                 ]
             )
@@ -116,6 +122,19 @@ class NodeService:
 
             await check_database(self._provisioned.layout.database)
             self.is_checking_database = False
+        await asyncio.Future()
+
+    async def _wait_for_free_space(self, endpoint: EndpointPorts | None) -> None:
+        """Return once a restricted database connection can be replaced, and otherwise run until cancelled."""
+        if endpoint is not None:
+            from ridgemesh.messaging.store import database
+
+            while database.is_connection_restricted(endpoint.database):
+                await asyncio.sleep(FREE_SPACE_CHECK_INTERVAL_S)
+                database.truncate_log(endpoint.database)
+                if database.reserve_log_files(self._provisioned.layout.database):
+                    _logger.info("restarting the node, because its disk has free space again")
+                    return
         await asyncio.Future()
 
     def _create_server(self, token: str, context: NodeContext, mailbox: Mailbox | None) -> HttpServer:
@@ -274,19 +293,18 @@ async def _serve_node(node: ProvisionedNode) -> None:
     """Run `node`. If it fails before its database is known to be intact, recover that and start again."""
     service = NodeService(node, may_defer_check=True)
     try:
-        await service.serve_forever()
+        await service.serve_forever(may_reopen=True)
     except Exception as error:  # A damaged row can make a handler fail in any way.
         if not service.is_checking_database or isinstance(error, ListenError):
             raise
         _logger.error("stopping the node to check and recover its message database, after %r", error)
-    else:
-        return
     node = replace(load_node(node.layout.directory), config=node.config)
     await NodeService(node, may_defer_check=False).serve_forever()
 
 
 def _prepare_directory(layout: NodeLayout) -> str:
     """Create the state directory and the API token if they are absent, and return the token."""
+    remove_temporary_files(layout.directory)
     with convert_storage_errors(f"write to {layout.directory}"):
         layout.state_directory.mkdir(mode=0o700, exist_ok=True)
         if not layout.api_token.exists():

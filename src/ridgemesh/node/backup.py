@@ -9,10 +9,11 @@ from itertools import count
 from pathlib import Path
 
 from ridgemesh.core.errors import InputError
-from ridgemesh.messaging.store.snapshot import copy_database
+from ridgemesh.messaging.store.snapshot import copy_database, has_database_files
 from ridgemesh.node.config_file import parse_config
 from ridgemesh.node.directory import ProvisionedNode, load_node, load_roster, lock_directory
 from ridgemesh.node.files import (
+    RESTORE_DIRECTORY_NAME,
     convert_storage_errors,
     create_work_directory,
     read_text_file,
@@ -50,7 +51,10 @@ def restore_node(backup_directory: Path, directory: Path) -> Path | None:
                 load_node(staging_directory)
                 _assign_owner([staging_directory], owner)
             return None
-        with lock_directory(directory), create_work_directory(directory / ".restore") as staging_directory:
+        with (
+            lock_directory(directory),
+            create_work_directory(directory / RESTORE_DIRECTORY_NAME) as staging_directory,
+        ):
             _copy_node(backup, NodeLayout(staging_directory))
             staged = load_node(staging_directory)
             _check_same_node(staged, layout, backup_directory)
@@ -141,6 +145,12 @@ def _copy_node(source: NodeLayout, target: NodeLayout, checks_rows: bool = False
         prefixes = ".", f"{state}.replaced-"
         return [name for name in names if name in (source.api_port.name, state) or name.startswith(prefixes)]
 
+    # The keys come last, so that a kill during this long step leaves none behind.
+    if has_database_files(source.database):
+        target.state_directory.mkdir(mode=0o700)
+        target.database.touch(0o600)
+        copy_database(source.database, target.database, checks_rows)
+        sync_directory(target.state_directory)
     shutil.copytree(
         source.directory,
         target.directory,
@@ -149,11 +159,6 @@ def _copy_node(source: NodeLayout, target: NodeLayout, checks_rows: bool = False
         dirs_exist_ok=True,
     )
     target.directory.chmod(0o700)
-    if source.database.exists():
-        target.state_directory.mkdir(mode=0o700)
-        target.database.touch(0o600)
-        copy_database(source.database, target.database, checks_rows)
-        sync_directory(target.state_directory)
     sync_directory(target.directory)
 
 

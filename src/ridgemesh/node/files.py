@@ -10,6 +10,8 @@ from zlib import crc32
 
 from ridgemesh.core.errors import InputError, StorageError
 
+RESTORE_DIRECTORY_NAME = ".restore"
+
 # Without these, no command takes an incomplete directory for a node or a district.
 _LAST_FILE_NAMES = "config.toml", "authority.key"
 
@@ -38,6 +40,10 @@ def write_private_file(path: Path, data: bytes, is_durable: bool = True) -> None
     descriptor, temporary_path = tempfile.mkstemp(prefix=f".{path.name}.", dir=path.parent)
     try:
         with open(descriptor, "wb") as file:
+            if os.geteuid() == 0:  # What root replaces must still belong to the user that runs the node.
+                with suppress(OSError):
+                    status = path.stat()
+                    os.fchown(descriptor, status.st_uid, status.st_gid)
             file.write(data)
             file.flush()
             if is_durable:
@@ -47,6 +53,17 @@ def write_private_file(path: Path, data: bytes, is_durable: bool = True) -> None
         Path(temporary_path).unlink(missing_ok=True)
     if is_durable:
         sync_directory(path.parent)
+
+
+def remove_temporary_files(directory: Path) -> None:
+    """Delete the secrets that a killed `restore` or `write_private_file` left in the locked `directory`."""
+    with suppress(OSError):
+        for path in directory.glob(".*.key.????????"):
+            path.unlink()
+        if (directory / RESTORE_DIRECTORY_NAME).exists():
+            import shutil
+
+            shutil.rmtree(directory / RESTORE_DIRECTORY_NAME)
 
 
 def create_private_file(path: Path, data: bytes) -> None:

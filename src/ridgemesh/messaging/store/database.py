@@ -1,11 +1,13 @@
 """Opens the message database and upgrades its schema."""
 
+import errno
 import os
 import sqlite3
 from collections.abc import Iterator
 from contextlib import closing, contextmanager, suppress
 from functools import partial
 from os import PathLike
+from pathlib import Path
 
 from ridgemesh.core.errors import InputError, StorageError
 from ridgemesh.messaging.store.checksums import register_checksum_functions
@@ -22,15 +24,38 @@ class _ReservingConnection(sqlite3.Connection):
     """SQLite deletes its log and shared index when it closes. Two files keep their inodes and their space."""
 
     path: str | PathLike[str]
+    is_restricted = False  # It is read-only, or locks out other connections, because the disk was full.
 
     def close(self) -> None:
         super().close()
-        for suffix, size_bytes in _RESERVED_BYTES.items() if os.path.exists(self.path) else ():
-            with (
-                suppress(OSError),
-                open(f"{self.path}{suffix}", "ab", opener=partial(os.open, mode=0o600)) as file,
-            ):
-                file.write(bytes(max(0, size_bytes - file.tell())))
+        if os.path.exists(self.path):
+            reserve_log_files(self.path)
+
+
+def _extend_file(path: str, size_bytes: int) -> None:
+    with open(path, "ab", opener=partial(os.open, mode=0o600)) as file:
+        file.write(bytes(max(0, size_bytes - file.tell())))
+
+
+def reserve_log_files(path: str | PathLike[str]) -> bool:
+    """Return whether the next connection to `path` will have the inodes and the space that it needs."""
+    with suppress(OSError):
+        for suffix, size_bytes in _RESERVED_BYTES.items():
+            _extend_file(f"{path}{suffix}", size_bytes)
+        return True
+    return False
+
+
+def is_connection_restricted(database: sqlite3.Connection) -> bool:
+    return isinstance(database, _ReservingConnection) and database.is_restricted
+
+
+def _lacks_log_inode(path: str | PathLike[str]) -> bool:
+    try:
+        _extend_file(f"{path}-wal", 0)
+    except OSError as error:
+        return error.errno in (errno.ENOSPC, errno.EDQUOT)
+    return False
 
 
 def _sync_log(path: str | PathLike[str]) -> None:
@@ -51,10 +76,12 @@ def can_open_log(database: sqlite3.Connection) -> bool:
 
 
 def connect_database(path: str | PathLike[str]) -> sqlite3.Connection:
-    """Connect without an upgrade. If even the reserved space is too small, lock out other processes."""
+    """Connect without an upgrade. If even the reserved space is too small, the connection is restricted."""
 
-    def create_connection() -> sqlite3.Connection:
-        database = sqlite3.connect(path, isolation_level=None, factory=_ReservingConnection)
+    def create_connection(uri: str = "") -> _ReservingConnection:
+        database = sqlite3.connect(
+            uri or path, isolation_level=None, factory=_ReservingConnection, uri=bool(uri)
+        )
         database.path = path
         return database
 
@@ -65,8 +92,10 @@ def connect_database(path: str | PathLike[str]) -> sqlite3.Connection:
         with suppress(OSError):
             os.unlink(f"{path}{suffix}")
     if not can_open_log(database := create_connection()):
-        database = create_connection()
+        read_only_uri = f"{Path(path).resolve().as_uri()}?immutable=1"
+        database = create_connection(read_only_uri if _lacks_log_inode(path) else "")
         database.execute("PRAGMA locking_mode=EXCLUSIVE")  # It needs no shared index.
+        database.is_restricted = True
     return database
 
 
@@ -101,6 +130,12 @@ def checkpoint_log(database: sqlite3.Connection) -> bool:
     """Copy the write-ahead log to the main file, and return whether that now has every commit."""
     is_busy, frame_count, copied_count = database.execute("PRAGMA wal_checkpoint").fetchone()
     return bool(not is_busy and frame_count == copied_count)
+
+
+def truncate_log(database: sqlite3.Connection) -> None:
+    """Move every commit to the main file if that has space, where a locked-out reader can find it."""
+    with suppress(sqlite3.Error):
+        database.execute("PRAGMA wal_checkpoint(TRUNCATE)")
 
 
 def read_schema_version(database: sqlite3.Connection) -> int:

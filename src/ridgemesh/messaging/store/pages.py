@@ -57,13 +57,18 @@ class _Cell(NamedTuple):
 
 def has_file_damage(path: Path) -> bool:
     """Find the damage at `path` that SQLite would conceal, or take for a fault of the host."""
+    return has_header_damage(path) or bool(read_wal(path).damage)
+
+
+def has_header_damage(path: Path) -> bool:
+    """An empty file counts, and so does a missing one that has a write-ahead log."""
     try:
         with path.open("rb") as file:
             page, is_readable = read_sectors(file, 0, PAGE_BYTES_DEFAULT)
     except FileNotFoundError:
         return get_wal_size_bytes(path) > 0
     versions = _FileHeader._make(_FILE_HEADER.unpack_from(page)).journal_versions
-    return not is_readable or versions not in (b"\1\1", b"\2\2") or bool(read_wal(path).damage)
+    return not is_readable or versions not in (b"\1\1", b"\2\2")
 
 
 class PageReader:

@@ -16,7 +16,11 @@ from ridgemesh.messaging.store.database import (
     read_schema_version,
     upgrade_schema,
 )
+from ridgemesh.messaging.store.pages import has_header_damage
 from ridgemesh.messaging.store.wal import get_wal_size_bytes, read_wal
+
+_LOCK_TIMEOUT_S = 0.5
+_LOCK_ATTEMPT_COUNT = 10
 
 
 def get_replacement_path(path: Path) -> Path:
@@ -24,13 +28,44 @@ def get_replacement_path(path: Path) -> Path:
     return Path(f"{path}.replacement")
 
 
-def _connect_reader(path: Path) -> sqlite3.Connection:
-    """SQLite cannot create its shared index on a full or read-only disk. A running node already has one."""
+def has_database_files(path: Path) -> bool:
+    return path.exists() or get_wal_size_bytes(path) > 0 or get_replacement_path(path).exists()
 
-    def create_connection(option: str) -> sqlite3.Connection:
-        return sqlite3.connect(f"{path.resolve().as_uri()}?{option}", isolation_level=None, uri=True)
+
+def _is_locked(database: sqlite3.Connection) -> bool:
+    try:
+        read_schema_version(database)
+    except sqlite3.Error as error:
+        return error.sqlite_errorcode == sqlite3.SQLITE_BUSY
+    return False
+
+
+def _check_unchanged(path: Path, modified_at_ns: int) -> None:
+    if path.stat().st_mtime_ns != modified_at_ns:
+        raise StorageError(f"{path} changed while it was read without a lock; try again")
+
+
+def _connect_reader(path: Path, resources: ExitStack) -> sqlite3.Connection:
+    """SQLite cannot create its shared index on a full or read-only disk.
+
+    A node that started without that index locks the file. Its log is then empty, unless it has just written.
+    """
+
+    def create_connection(option: str, timeout_s: float = 5) -> sqlite3.Connection:
+        return sqlite3.connect(
+            f"{path.resolve().as_uri()}?{option}", timeout_s, isolation_level=None, uri=True
+        )
 
     if os.access(path.parent, os.W_OK) or get_wal_size_bytes(path):
+        database = resources.enter_context(closing(create_connection("mode=rw", _LOCK_TIMEOUT_S)))
+        for _ in range(_LOCK_ATTEMPT_COUNT):
+            if not _is_locked(database):
+                break
+            modified_at_ns = path.stat().st_mtime_ns
+            if not get_wal_size_bytes(path):
+                resources.callback(_check_unchanged, path, modified_at_ns)
+                return create_connection("immutable=1")
+        database.close()
         if can_open_log(database := create_connection("mode=rw")):
             return database
         database = create_connection("mode=rw")
@@ -47,7 +82,8 @@ def _create_damage_error(path: Path) -> InputError:
 def _check_log(path: Path) -> None:
     """Refuse a log that a connection would cut short and delete. A node's write can spoil one reading."""
     try:
-        is_damaged = (damage := read_wal(path).damage) and damage == read_wal(path).damage
+        damage = read_wal(path).damage
+        is_damaged = has_header_damage(path) or (damage and damage == read_wal(path).damage)
     except OSError as error:
         raise StorageError(f"cannot read {path}: {error}") from error
     if is_damaged or get_replacement_path(path).exists():
@@ -58,7 +94,7 @@ def _check_log(path: Path) -> None:
 def open_snapshot(path: Path) -> Iterator[sqlite3.Connection]:
     """Yield the database as of one commit, in its own schema version. Its content is not changed."""
     try:
-        with closing(_connect_reader(path)) as database:
+        with ExitStack() as resources, closing(_connect_reader(path, resources)) as database:
             database.executescript("PRAGMA query_only=ON; BEGIN;")
             check_schema_version(database, path)
             register_checksum_functions(database)
