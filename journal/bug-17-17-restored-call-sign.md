@@ -9,6 +9,10 @@
 **Fix:** The built-in hub serves the newer announce that the restoration displaced. On a stock hub, a gateway would have to fetch the hub's announce for each
 handheld and request a new one. Its filter drops those announces, and that was not changed.
 
+Another design was considered and not built: one more hop for announces with a call sign, because a tunnel does not displace a shorter path.
+Link packets must have the hop count of the hub's announce, which a gateway would no longer know. It also fails while the newer path is absent.
+The expected failure uses only raw connections to a stock hub, so no change to a node can make it pass.
+
 **Test:** `tests/backbone/test_restored_announce.py`, an expected failure against rns 0.9.3. The finder's script passes on real processes.
 
 **Cost:** None.

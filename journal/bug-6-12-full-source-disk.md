@@ -8,7 +8,8 @@
 
 **Fix.** A reader of a stopped node locks the file, or reads it as immutable if there is no log. The node reuses its reserved files.
 
-Still open: if that space cannot be reused, the node still locks readers out until its next start. SQLite cannot leave that mode on an open connection.
+If that space cannot be reused, the node locks the file and empties its log each second. A reader then reads the file as immutable, and fails if it changes meanwhile.
+The node restarts by itself, once, when there is space. `tests/node/test_full_disk.py::test_node_without_its_reserved_files_can_be_read` shows the reading.
 
 **Test.** `tests/node/test_full_disk.py::test_stopped_and_running_node_can_be_read`.
 

@@ -10,9 +10,8 @@ as a later release's.
 **Fix.** A read error leads to a recovery, which reads sector by sector. Each close leaves two reserved files, which a start deletes if it needs their inodes or
 space. The header's journal versions are checked. A version that is one bit from a known one, with that one's exact definitions, is damage.
 
-Still open: without a free inode and without the reserved files, as after a copy by hand, the node does not start. A rollback journal needs an inode too, a
-journal in memory is not crash-safe, and a read-only start could save no SOS. `tests/node/test_full_disk.py::test_node_without_its_reserved_files_can_be_read`
-is the expected failure.
+Without a free inode and without the reserved files, as after a copy by hand, no journal is possible. The node then opens the database read-only,
+and restarts by itself once it can create those files. `tests/node/test_full_disk.py::test_node_that_started_on_a_full_disk_uses_freed_space` shows that on a real process.
 
 **Test.** `tests/messaging/store/test_file_damage.py::test_unreadable_sector_loses_no_other_row`,
 `tests/messaging/store/test_file_damage.py::test_flipped_bit_in_the_header_leaves_a_writable_database_with_every_row`,

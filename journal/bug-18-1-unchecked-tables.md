@@ -1,0 +1,17 @@
+# A flipped bit outside the message tables gave wrong answers
+
+**Found by.** It was a lead from the previous release. The fixer of storage, a model, reproduced it on database files.
+
+**Symptom.** One bit dismissed an emergency, moved an incident's period, selected an old position or altered a queued group message, without a warning.
+Rows from before schema 6 were also shown with an altered sender, time or position.
+
+**Cause.** Eleven tables had no checksum, and earlier migrations left old rows without one.
+
+**Fix.** Schema 7 gives every row a checksum that triggers maintain. A recovery corrects one bit of a value, and otherwise removes the row. If that row is
+an urgent message's, all are shown again. Of 1,516 single flips, none changed an answer without a reported recovery. Flips in a record's header often cost that row.
+One made an incident look like a row without a checksum, so a table that has the column now requires it.
+Apart from incidents, these rows are checked at a start and by `backup`, and not at each read.
+
+**Test.** `tests/messaging/store/test_table_damage.py`.
+
+**Cost.** Up to 7 bytes a row, and two checksums for each update of a summary. The migration rewrites every row from before schema 6. Its time was not measured.
