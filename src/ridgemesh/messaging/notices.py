@@ -5,6 +5,7 @@ from dataclasses import replace
 
 from ridgemesh.core.errors import InputError
 from ridgemesh.core.sizes import NOTICE_ID_BYTES
+from ridgemesh.messaging.lxmf.transfer import is_direct_transfer
 from ridgemesh.messaging.messenger import Messenger
 from ridgemesh.messaging.model import (
     COMMAND_RECIPIENT,
@@ -69,6 +70,7 @@ def resend_message(messenger: Messenger, message: OutboxMessage, now_s: float) -
         now_s,
         expiry_s=_get_lifetime_s(message),
         is_emergency=message.is_emergency,
+        is_direct=is_direct_transfer(messenger.store.get_plaintext(message.message_id)),
         idempotency_key=get_resend_key(message),
         is_private=not message.is_shared,
         original=message,

@@ -11,10 +11,12 @@ from ridgemesh.backbone.lxmf import create_message, parse_message
 from ridgemesh.backbone.packet import BackbonePacket, PacketType
 from ridgemesh.core import payloads
 from ridgemesh.core.errors import MalformedPacketError
+from ridgemesh.core.radio_packet import PacketKind
 from ridgemesh.crypto.identity import generate_identity
 from ridgemesh.crypto.token import TokenMode, decrypt_with_identity, restore_iv
 from ridgemesh.messaging.lxmf.content import extract_content, has_attachment
 from ridgemesh.messaging.model import Location
+from ridgemesh.messaging.notices import resend_message
 from ridgemesh.radio.translation import create_path_announce
 
 
@@ -78,6 +80,22 @@ def test_text_without_a_current_announce_has_the_highest_stamp(sender, client, i
 
 def test_first_text_needs_no_timeout_to_find_the_cipher(sender, client):
     assert send_message(sender, client, "first", 10) == "received"
+
+
+@pytest.mark.parametrize("is_direct", [False, True])
+@patch("ridgemesh.messaging.lxmf.transfer.generate_stamp", lambda *_: bytes(32))
+def test_resend_keeps_the_delivery_method(network, sender, client, is_direct):
+    assert send_message(sender, client, "first", 10) == "received"
+    network.transmit_packet = Mock()
+    assert send_message(sender, client, "second", 61, is_direct=is_direct, expiry_s=60) == "failed"
+    sender.restart_messenger()
+    network.transmit_packet.reset_mock()
+    resend_message(sender.messenger, sender.store.list_outbox(status="failed")[0], network.now_s)
+    network.advance_time(60)
+    kinds = {call.args[0].kind for call in network.transmit_packet.call_args_list}
+    assert kinds - {PacketKind.GATEWAY_CONTROL} == {
+        PacketKind.LINK if is_direct else PacketKind.OUTSIDER_DATA
+    }
 
 
 def test_frequent_reports_try_both_ciphers(sender, client):

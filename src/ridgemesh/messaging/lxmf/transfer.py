@@ -41,6 +41,11 @@ def encode_transfer(parts: list[LxmfMessage], is_direct: bool) -> bytes:
     return pack_value([is_direct, [part.encode_direct() for part in parts]])
 
 
+def is_direct_transfer(plaintext: bytes) -> bool:
+    """Return the `is_direct` of `encode_transfer` from at least the first two bytes of its result."""
+    return plaintext[:2] == encode_transfer([], True)[:2]
+
+
 class OutsiderTransfer:
     """Sends each part after the proof of the previous one. Hubs drop identical packets, so attempts differ.
 

@@ -195,7 +195,7 @@ class MessageStore:
         return bool(self.execute_statement("SELECT 1 FROM outbox WHERE message_id = ?", message_id))
 
     def get_plaintext(self, message_id: bytes) -> bytes:
-        """Return the record of an outbox message, or no bytes unless it is pending."""
+        """Return the record of a pending message, what `mark_failed` has kept, or no bytes."""
         rows = self.execute_statement("SELECT plaintext FROM outbox WHERE message_id = ?", message_id)
         return bytes(rows[0][0] or b"") if rows else b""
 
@@ -299,8 +299,14 @@ class MessageStore:
         return messages
 
     def mark_failed(self, message_id: bytes) -> OutboxMessage:
-        """End the pending message `message_id` as failed."""
-        assignments = "plaintext = NULL, status = iif(status = 'pending', 'failed', status)"
+        """End the pending message `message_id` as failed.
+
+        The first two bytes of an LXMF plaintext state its delivery method, which a resend needs.
+        """
+        assignments = (
+            "plaintext = iif(is_lxmf, substr(plaintext, 1, 2), NULL),"
+            " status = iif(status = 'pending', 'failed', status)"
+        )
         return self._update_outbox_row(message_id, assignments)
 
     def _update_outbox_row(self, message_id: bytes, assignments: str, *values: object) -> OutboxMessage:
