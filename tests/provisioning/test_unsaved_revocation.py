@@ -10,6 +10,8 @@ from support.membership import assert_text_is_delivered, boot_as, create_distric
 from ridgemesh.core.errors import StorageError
 from ridgemesh.node.config import ModemAddress, NodeConfig
 from ridgemesh.node.directory import load_node, provision_node
+from ridgemesh.node.updates.membership_writer import MembershipWriter
+from ridgemesh.node.updates.updater import MembershipUpdater
 from ridgemesh.provisioning.update_file import encode_update_file, parse_update_file
 
 
@@ -106,3 +108,28 @@ def test_relay_with_a_full_disk_passes_the_roster_on():
     revoke_node(simulation, simulation.handhelds[1])
     simulation.advance_time(900)
     assert simulation.handhelds[0].host.membership.roster.number == 3
+
+
+def test_relay_fetches_the_roster_after_a_grant_that_lists_no_revocations(tmp_path, monkeypatch):
+    encode_revocations = Mock(return_value=b"\xff")  # As for more revocations than fit one frame.
+    monkeypatch.setattr(MembershipUpdater, "_encode_revocations", encode_revocations)
+    simulation = create_district()
+    relay = simulation.relays[1]
+    disk = boot_on_full_disk(simulation, relay, tmp_path / "node")
+    revoke_node(simulation, simulation.handhelds[1])
+    simulation.wait_until(lambda: relay.host.membership.key_epoch == 1, timeout_s=300)
+    encode_revocations.reset_mock()
+    simulation.advance_time(45)
+    repeated_grant_count = encode_revocations.call_count
+    disk.is_full = False
+    simulation.advance_time(200)
+    assert (relay.host.membership.roster.number, repeated_grant_count) == (3, 0)
+
+
+def test_failed_key_write_does_not_postpone_the_retry_of_the_roster():
+    writer = MembershipWriter(Mock(store=FullDisk(None)), is_router=True)
+    with pytest.raises(StorageError):
+        writer.replace_roster(b"", 0)
+    writer.save_key(20)
+    writer.handle_timer(30)
+    assert (writer.is_roster_blocked, writer.retry_due_s) == (False, 60)

@@ -66,10 +66,10 @@ class MembershipWriter:
                 del self._pending_writes[name]
             except StorageError as error:
                 self.error = str(error)
-        if self._pending_writes or self.is_roster_blocked:
-            self.retry_due_s = now_s + _RETRY_INTERVAL_S
-        else:
+        if not (self._pending_writes or self.is_roster_blocked):
             self.error, self.retry_due_s = None, math.inf
+        elif not now_s < self.retry_due_s < math.inf:  # A scheduled retry is never postponed.
+            self.retry_due_s = now_s + _RETRY_INTERVAL_S
 
     def _write_roster(self, store: MembershipStore) -> None:
         roster = self._membership.roster

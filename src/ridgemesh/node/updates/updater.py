@@ -99,6 +99,7 @@ class MembershipUpdater:
         self._buffer = arena.allocate_buffer("roster_update", UPDATE_BYTES_MAX)
         self._undone_signature = b""  # That of the first roster of the history that this node has left.
         self._received_bytes = 0
+        self._unlisted_epoch = 0  # That of the last early grant with `_UNLISTED_REVOCATIONS`.
         self._is_handheld, self._is_router = context.role is Role.HANDHELD, context.role in ROUTER_ROLES
         self._writer = MembershipWriter(membership, self._is_router)
         self._later_chunks: OrderedDict[tuple[int, int], bytes] = OrderedDict()  # By number and offset.
@@ -158,7 +159,9 @@ class MembershipUpdater:
         if self.is_excluded or message.version[0] < number:
             return False
         if self.is_roster_blocked:
-            message = message._replace(version=(number, message.version[1]))
+            # Another grant of `_unlisted_epoch` would not list the revocations either.
+            epoch = 0 if message.version[1] == self._unlisted_epoch else message.version[1]
+            message = message._replace(version=(number, epoch))
         if message.version > self.version and message.version >= (number, key_epoch):
             return True
         if message.message_type != UpdateType.ADVERTISEMENT:
@@ -430,7 +433,10 @@ class MembershipUpdater:
         grant = unwrap_grant(
             self.identity, sender.public_key, payload[offset:], self._nonce + payload[:offset]
         )
-        return self._apply_key(grant, addresses, now_s)
+        is_useful = self._apply_key(grant, addresses, now_s)
+        if is_useful and addresses is None and self.membership.is_key_age_known:
+            self._unlisted_epoch = grant.epoch
+        return is_useful
 
     def _create_grant(self, now_s: float) -> KeyGrant:
         key, epoch = self.membership.district_key, self.membership.key_epoch
