@@ -1,11 +1,12 @@
 """Failures that the health table or a handheld's status must show."""
 
 import pytest
-from support.simulation import create_simulation
+from support.simulation import create_chain, create_simulation
 
 from ridgemesh.core.arena import Arena
 from ridgemesh.node.health.neighbor_monitor import NeighborMonitor
 from ridgemesh.node.health.report import REPORT, parse_report
+from ridgemesh.radio.wire.frame import parse_frame
 
 
 def test_parent_reports_each_of_twelve_dead_children():
@@ -17,7 +18,6 @@ def test_parent_reports_each_of_twelve_dead_children():
     assert [link.address for link in links if link.is_lost] == list(children)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a gateway does not test that it is heard")
 def test_gateway_whose_frames_nobody_hears_is_not_up():
     simulation = create_simulation()
     for handheld in simulation.handhelds:
@@ -25,6 +25,37 @@ def test_gateway_whose_frames_nobody_hears_is_not_up():
     simulation.advance_time(900)
     (coordinator,) = simulation.coordinators
     assert coordinator.node.list_health_records(coordinator.host.now_s)[0]["state"] != "up"
+
+
+def get_gateway_state(simulation):
+    (coordinator,) = simulation.coordinators
+    records = coordinator.node.list_health_records(coordinator.host.now_s)
+    return next(record["state"] for record in records if record["call_sign"] == "gateway0")
+
+
+@pytest.mark.parametrize("neighbors", [["relay0"], ["relay0", "gateway1"], ["gateway1"]])
+def test_gateway_has_no_radio_only_while_its_neighbor_does_not_hear_it(neighbors):
+    links = create_chain("gateway0", *neighbors)
+    simulation = create_simulation(links=links, backbone={"announces_per_s": 0.1}, startup_s=700)
+    assert get_gateway_state(simulation) == "up"
+    radio, gateway = simulation.nodes[neighbors[0]].node.radio, simulation.gateways[0]
+    address, receive_frame = gateway.node.boundary.channel.own_short_address, radio.receive_frame
+    radio.receive_frame = lambda data, *rest: (
+        parse_frame(data).sender == address or receive_frame(data, *rest)
+    )
+    simulation.advance_time(900)
+    assert get_gateway_state(simulation) == "no_modem"
+    radio.receive_frame = receive_frame
+    simulation.advance_time(700)
+    assert get_gateway_state(simulation) == "up"
+
+
+def test_gateway_whose_handhelds_are_off_stays_up():
+    simulation = create_simulation(backbone={"announces_per_s": 0.1})
+    for handheld in simulation.handhelds:
+        simulation.crash_node(handheld)
+    simulation.advance_time(900)
+    assert get_gateway_state(simulation) == "up"
 
 
 def test_handheld_shows_no_uplink_once_its_gateway_is_overdue():

@@ -15,8 +15,10 @@ from ridgemesh.node.context import NodeContext
 from ridgemesh.node.health.replicator import list_collectors
 from ridgemesh.node.health.report import ADDRESS, GATEWAY_INTERVAL_S, encode_links, split_requester
 from ridgemesh.node.health.trace import TRACE_REQUEST, TRACE_RESULT, TraceResult
+from ridgemesh.node.health.transmit_monitor import TransmitMonitor
 from ridgemesh.node.relay import RouterNode
 from ridgemesh.node.updates.backbone_distributor import BackboneDistributor
+from ridgemesh.radio.clock import compute_time_scale
 from ridgemesh.radio.network import RadioNetwork
 
 _COMMAND_TIMEOUT_S = 2.2 * GATEWAY_INTERVAL_S  # Coordinators acknowledge each health report.
@@ -44,6 +46,7 @@ class GatewayNode(RouterNode):
         self.boundary.channel.set_district_keys(self.updater.list_district_keys())
         self.updates = BackboneDistributor(self.updater, self.boundary.channel.session)
         self._report_due_s = now_s + GATEWAY_INTERVAL_S
+        self._transmitter = TransmitMonitor(self.radio, compute_time_scale(context.radio_parameters), now_s)
         self._retransmissions = RetransmissionLimiter(
             self.boundary.airtime_limits,
             context.radio_parameters,
@@ -150,6 +153,8 @@ class GatewayNode(RouterNode):
 
     def _send_report(self, now_s: float) -> None:
         self._report_due_s = now_s + GATEWAY_INTERVAL_S
+        self._transmitter.check_transmitter(now_s)
+        self._health.is_unheard = self._transmitter.is_unheard(now_s)
         status = self.radio.get_status(now_s)
         report = self._health.create_report(status, now_s) + self._neighbors.encode_changes(now_s)
         self._forward_report(self._short_address, report + encode_links(status["neighbors"]), now_s)

@@ -102,6 +102,8 @@ class RadioNetwork:
         self._modem = Modem(context, modem, limiter, lambda: link.emergency_due_s)
         self._access = ChannelAccess(context, link, self._transceiver, self._modem, congestion)
         self._parent = 0
+        self._addressed_s = self._solicited_s = -math.inf
+        self._last_solicitor = 0
         self._uplink_emergency_s = -math.inf  # When a gateway last took an emergency for command.
         self.route_change_count = 0  # Of a handheld. It includes each restart of its gateway.
 
@@ -296,6 +298,22 @@ class RadioNetwork:
         self._link.remove_entries(packets, now_s)
         return list(packets.values())
 
+    @property
+    def answered_s(self) -> float:
+        """When a neighbor last acknowledged a packet of this node, or chose it as a next hop."""
+        return max(self._link.acknowledged_s, self._addressed_s)
+
+    def list_probe_targets(self, since_s: float) -> list[int]:
+        """Return nodes that should hear this root, if it has no child and has heard a node `since_s`."""
+        router = self._get_relay_router()
+        if router.parent or router.tree.list_relays():
+            return []
+        neighbors = [other for other in router.neighbors if other.heard_s > since_s]
+        neighbors.sort(key=lambda other: router.neighbors.compute_link_cost(other, other.heard_s))
+        targets = [other.address for other in neighbors[:1]]
+        targets += [self._last_solicitor] * (self._solicited_s > since_s)
+        return targets and targets + [handheld for handheld, _ in router.list_routes()[-1:]]
+
     def has_unsent_upward_packet(self) -> bool:
         return any(entry.is_upward and not entry.attempt_count for entry in self._link.queue.list_entries())
 
@@ -324,6 +342,10 @@ class RadioNetwork:
             return
         if isinstance(router, RelayRouter):
             router.beacons.record_airtime(airtime_s, now_s)
+            if frame.solicitation:
+                self._last_solicitor, self._solicited_s = frame.sender, now_s
+            elif frame.hops and frame.hops[0].next_hop == self._context.own_address and not frame.is_retry:
+                self._addressed_s = now_s
             if self._congestion.takes_turns:
                 self._congestion.follow_interference(router.neighbors.interference, now_s)
         if frame.beacon and frame.advertisement:

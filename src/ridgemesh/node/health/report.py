@@ -102,7 +102,7 @@ def split_requester(payload: bytes) -> tuple[int, bytes]:
 
 class HealthSampler:
     def __init__(self, modem: ModemPort, now_s: float) -> None:
-        self.has_flash_failed = False
+        self.has_flash_failed = self.is_unheard = False
         self._modem = modem
         self._booted_at_s = self._sampled_at_s = now_s
         self._airtime_s = 0.0
@@ -120,7 +120,8 @@ class HealthSampler:
         )
         self._sampled_at_s = now_s
         self._airtime_s, self._drop_count = radio_status["airtime_s"], radio_status["packets_dropped"]
-        parent = next(iter(radio_status["path"]), 0) if self._modem.is_connected else NO_MODEM
+        has_radio = self._modem.is_connected and not self.is_unheard
+        parent = next(iter(radio_status["path"]), 0) if has_radio else NO_MODEM
         margins_db = (
             entry["margin_db"] for entry in radio_status["neighbors"] if entry["short_address"] == parent
         )

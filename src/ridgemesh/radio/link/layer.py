@@ -150,6 +150,7 @@ class LinkLayer:
         self._answered_frame = 0, 0, -math.inf
         self._message_pause_end_s = -math.inf  # No new message goes to a relay before this time.
         self._updated_s = 0.0
+        self.acknowledged_s = -math.inf
         self.retransmission_count = self.drop_count = 0
 
     def enqueue_hops(self, hops: list[Hop], now_s: float, frame_id: bytes = b"") -> bool:
@@ -311,6 +312,7 @@ class LinkLayer:
     def _accept_entries(self, entries: list[QueueEntry], acknowledger: int, now_s: float) -> list[QueueEntry]:
         """Return those of the acknowledged `entries` that are finished."""
         for next_hop in {entry.next_hop for entry in entries if entry.next_hop}:
+            self.acknowledged_s = now_s
             destinations = (entry.destination for entry in entries if entry.next_hop == next_hop)
             may_turn = all(map(self._context.is_handheld, destinations))
             self._routes.record_ack(next_hop, acknowledger, now_s, may_turn)
