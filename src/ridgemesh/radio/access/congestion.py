@@ -62,10 +62,6 @@ _ACCESS_TIMEOUT_COUNT = 1.5
 _ACCESS_FEEDBACK_COUNT = 1.7
 _LOOKUP_BYTES = 17  # A path request, for which a message waits.
 _CONTROL_DELAY_S = 6.0  # A relay's control packets wait for traffic whose frame they can share.
-_BURST_BATCH_DELAY_S = 1.2  # The emergencies of a cell then share a frame, and their proofs a signature.
-_BURST_HOP_COUNT_MAX = 2  # Of the parent's path. Frames further up are out of its range.
-_BURST_FRAME_OVERHEAD_BYTES = 30
-_BURST_HOP_DELAY_S = 0.35
 _ANSWER_KINDS = PacketKind.PROOF, PacketKind.OUTSIDER_PROOF, PacketKind.LINK
 _CONTROL_KINDS = PacketKind.ATTACH, PacketKind.ROUTING, PacketKind.HEALTH
 
@@ -79,8 +75,6 @@ class RouteState(Protocol):
     def list_ancestors(self) -> list[int]: ...
 
     def is_detour(self) -> bool: ...
-
-    def is_in_cell(self, handheld: int) -> bool: ...
 
 
 class CongestionControl:
@@ -151,17 +145,6 @@ class CongestionControl:
         """Every privilege costs airtime, and so would slow a burst of emergencies."""
         return is_emergency and self.emergencies.is_single(now_s)
 
-    def is_in_burst(self, is_emergency: bool, now_s: float) -> bool:
-        """Return whether a packet is one of several emergencies. Turns already separate hidden nodes."""
-        return is_emergency and not (self.takes_turns or self.emergencies.is_single(now_s))
-
-    def estimate_answer_delay_s(self, payload_bytes: int) -> float:
-        """Return for how long hidden nodes forward and answer the parent's upward frame."""
-        context = self._context
-        hop_count = min(len(self._router.list_ancestors()) - 1, _BURST_HOP_COUNT_MAX)
-        airtime_s = context.parameters.get_airtime_s(payload_bytes + _BURST_FRAME_OVERHEAD_BYTES)
-        return (2 * hop_count - 1) * (airtime_s + _BURST_HOP_DELAY_S * context.time_scale)
-
     def get_window_s(self, now_s: float, is_emergency: bool = False) -> float:
         relay_unit_s = _DENSE_RELAY_WINDOW_S if self.takes_turns else _RELAY_WINDOW_S
         unit_s = _HANDHELD_WINDOW_S if self._is_handheld else relay_unit_s
@@ -181,9 +164,6 @@ class CongestionControl:
         So do the packets of a Reticulum link, whose handshake fails if random delays reorder them.
         """
         if not self._is_handheld:
-            is_in_burst = packet.kind is PacketKind.MESSAGE and self.is_in_burst(packet.is_emergency, now_s)
-            if is_in_burst and self._router.is_in_cell(packet.source):
-                return _BURST_BATCH_DELAY_S * self._context.time_scale
             return _CONTROL_DELAY_S * self._context.time_scale * (packet.kind in _CONTROL_KINDS)
         if packet.kind in _ANSWER_KINDS or is_link_fragment(packet):
             return 0.0

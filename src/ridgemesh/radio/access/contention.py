@@ -15,8 +15,6 @@ from ridgemesh.radio.wire.routing_items import FULL_LEVEL
 # Nodes that wait for the same frame to end collide if they start in one slot.
 _PERSISTENCE = 0.5
 _DENSE_PERSISTENCE = 0.11
-_BURST_RELAY_PERSISTENCE = 0.9
-_BURST_RETRY_PERSISTENCE = 0.15
 _GATEWAY_GAP_S = 2.9  # After a frame with packets, while its next hop passes them on.
 _RELAY_GAP_S = 6.0
 _HANDHELD_GAP_S = 2.4
@@ -38,9 +36,6 @@ _RESUME_DELAY_RANGE_S = 2.0, 7.0  # After its proof is heard.
 # An emergency that gets no proof extends the pause only for this long in each interval.
 _EMERGENCY_PAUSE_MAX_S = 35.0
 _EMERGENCY_PAUSE_INTERVAL_S = 180.0
-# In a burst, the parent's neighbors keep silent until its proofs are due or heard, and then for these times.
-_BURST_TIMEOUT_RANGE_S = 0.5, 1.5
-_BURST_RESUME_RANGE_S = 0.0, 1.0
 # Where all relays hear each other, any relay's frame breaks most handhelds' frames, and neither side can
 # sense the other. The two then start their frames in turns of the mesh time.
 _TURN_PERIOD_S = 12.0
@@ -50,10 +45,6 @@ _RELAY_GUARD_S = 1.5
 _OWN_ATTEMPT_WEIGHT = 0.6
 _OVERHEARD_ATTEMPT_WEIGHT = 0.5
 _STARVED_ATTEMPT_WEIGHT = 3.3  # One level. A starved gateway decodes too few retries to raise it in time.
-
-
-def _count_payload_bytes(frame: Frame) -> int:
-    return sum(len(hop.packet.payload) for hop in frame.hops)
 
 
 class ChannelAccess:
@@ -75,7 +66,7 @@ class ChannelAccess:
         self._is_handheld = context.role is Role.HANDHELD
         self._gap_end_s = self._silence_start_s = self._silence_end_s = self._sent_s = -math.inf
         self._has_sent_packets = False  # In the last frame.
-        self._routine_pause_start_s = self._routine_pause_end_s = self._burst_pause_end_s = -math.inf
+        self._routine_pause_start_s = self._routine_pause_end_s = -math.inf
         self._retry_share = 0.0
         self._is_parent_full = False
         self._access_silence_s = _ACCESS_SILENCE_COUNT * context.access_delay_s
@@ -87,7 +78,7 @@ class ChannelAccess:
         if (emergency_due_s := link.emergency_due_s) < due_s:
             is_expedited = self._congestion.is_expedited(True, emergency_due_s)
             due_s = emergency_due_s if is_expedited else min(due_s, max(emergency_due_s, self._gap_end_s))
-        return max(due_s, self._silence_end_s, self._burst_pause_end_s)
+        return due_s if due_s > self._silence_end_s else self._silence_end_s
 
     def send_frame(self, is_full: bool, is_dense: bool, now_s: float) -> bytes | None:
         """Send and return the frame that was due at `get_timer()`, unless the duty cycle forbids it."""
@@ -99,7 +90,6 @@ class ChannelAccess:
         if not (limit_bytes := self._modem.request_frame_bytes(now_s)):
             return None
         self._has_sent_packets = has_emergency = False
-        persistence = _DENSE_PERSISTENCE if is_dense and not self._is_handheld else _PERSISTENCE
         if not (data := self._transceiver.take_standalone_frame(now_s)):
             if now_s < self.get_timer():
                 return None
@@ -114,8 +104,7 @@ class ChannelAccess:
                 self._has_sent_packets = True
                 has_emergency = any(hop.packet.is_emergency for hop in frame.hops)
                 self._record_own_attempt(frame, now_s)
-            if self._congestion.is_in_burst(has_emergency, now_s) and (frame.is_retry or frame.advertisement):
-                persistence = _BURST_RETRY_PERSISTENCE if self._is_handheld else _BURST_RELAY_PERSISTENCE
+        persistence = _DENSE_PERSISTENCE if is_dense and not self._is_handheld else _PERSISTENCE
         self._modem.transmit_frame(
             data, round(256 * persistence) - 1, self._congestion.get_level(now_s), now_s, has_emergency
         )
@@ -171,8 +160,6 @@ class ChannelAccess:
             self._congestion.record_attempt(frame.is_retry, weight, now_s)
         if hops and hops[0].packet.is_emergency:
             self._observe_emergency(hops[0], now_s)
-            if frame.sender == parent and self._congestion.is_in_burst(True, now_s):
-                self._update_burst_pause(frame, now_s)
         has_answer = False
         for hop in hops:
             if hop.next_hop == context.own_address:
@@ -199,16 +186,6 @@ class ChannelAccess:
         if now_s < self._routine_pause_start_s + _EMERGENCY_PAUSE_MAX_S * context.time_scale:
             self._routine_pause_end_s = now_s + context.draw_delay_s(*_EMERGENCY_PAUSE_RANGE_S)
 
-    def _update_burst_pause(self, frame: Frame, now_s: float) -> None:
-        """This node's frames would break those that bring the parent's proofs. No pause is extended."""
-        draw_delay_s = self._context.draw_delay_s
-        if not frame.hops[0].is_upward:
-            resume_s = now_s + self._is_handheld * draw_delay_s(*_BURST_RESUME_RANGE_S)
-            self._burst_pause_end_s = min(self._burst_pause_end_s, resume_s)
-        elif now_s >= self._burst_pause_end_s:
-            end_s = now_s + self._congestion.estimate_answer_delay_s(_count_payload_bytes(frame))
-            self._burst_pause_end_s = end_s + self._is_handheld * draw_delay_s(*_BURST_TIMEOUT_RANGE_S)
-
     def _follow_backlog(self, is_full: bool, now_s: float) -> None:
         self._is_parent_full = is_full
         pause_s = self._context.draw_delay_s(_FULL_PAUSE_S, 2 * _FULL_PAUSE_S) if is_full else 0.0
@@ -225,6 +202,7 @@ class ChannelAccess:
                 context.draw_delay_s(silence_s, silence_s + _SILENCE_SPREAD_S) + self._access_silence_s
             )
             if frame.hops[0].packet.is_emergency:  # The answer forwards the packets, and may be as long.
-                airtime_s = context.parameters.get_airtime_s(_count_payload_bytes(frame))
+                payload_bytes = sum(len(hop.packet.payload) for hop in frame.hops)
+                airtime_s = context.parameters.get_airtime_s(payload_bytes)
                 silence_s += max(airtime_s - _SHORT_ANSWER_S * context.time_scale, 0)
             self._silence_end_s = max(self._silence_end_s, now_s + silence_s)

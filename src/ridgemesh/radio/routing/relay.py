@@ -355,9 +355,6 @@ class RelayRouter(Router):
             record.relay if record and record.presence == Presence.PRESENT and self.has_route(handheld) else 0
         )
 
-    def is_in_cell(self, handheld: int) -> bool:
-        return self.get_working_relay(handheld) == self._context.own_address
-
     def list_routes(self) -> list[tuple[int, int]]:
         """Return each handheld below this node with its next hop."""
         next_hops = {relay: self.tree.find_path(relay)[1:2] for relay in self.tree.list_relays()}

@@ -139,9 +139,6 @@ class Router(ABC):
     @abstractmethod
     def needs_second_copy(self, entry: QueueEntry) -> bool: ...
 
-    def is_in_cell(self, handheld: int) -> bool:
-        return False
-
     def is_silent_relay(self, next_hop: int) -> bool:
         return False
 
