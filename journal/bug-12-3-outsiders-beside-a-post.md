@@ -16,6 +16,7 @@ on both hubs. Moving to the other tree for a while would make the handheld miss 
 
 **Test:** `tests/radio/test_separate_hubs.py` and `tests/radio/test_command_reach.py`. On ten further seeds of the 15 simulated cases, 149 of 150 runs met the
 test's deadlines. In the other, two relays fell back to the other tree under load, and the last proof took between 750 and 900 s.
+In three runs on real processes, outsiders on both hubs proved a text within 21 to 80 s. With 0.3.0, one had not after 200 s.
 
 **Cost:** While hubs differ, packets for outsiders and announces take up to twice the airtime, and some beacons have 4 more bytes. Relays and gateways need
 the new release for the secondary route and the merge. A handheld whose path meets the secondary route only at the post's gateway does not reach the other hub.

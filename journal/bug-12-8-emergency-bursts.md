@@ -8,8 +8,22 @@
 slowest emergency was no slower than routine on 29 seeds with release 0.2.0, and on 30 after the other radio fixes. The mean differences were +0.2 and +1.6 s,
 with a standard deviation of 21 to 22 s. The slowest proof took a mean of 40 and 43 s.
 
-**Fix:** None. No change was tried beyond those of `bursts-and-large-trees.md`. The other radio fixes changed which seeded cases fail: the two earlier expected
-failures pass, and three other cases fail, two of them in the test of 31 seeds. Seeds and limits are unchanged.
+Traces show where the time goes at either priority. Handhelds cannot hear the relay above their own, so their frames break those that bring acknowledgements
+and proofs. With 30 handhelds, most frames are lost because several handhelds start in the same slot after a frame ends.
+
+**Fix:** None. About 25 changes to timeouts, gaps, persistence and batching were simulated in random combinations, on seeds from 9000. Two helped clearly:
+the cell keeps silent until its relay's proofs have returned, and that relay waits 1.2 s for further emergencies. The table has the means over the seeds
+from 9500 (96 for `sos-12`, 64 for `sos-30`), half of them on plain TNCs.
+
+| Time to a proof, median and slowest | `sos-12` | `sos-30` |
+| --- | --- | --- |
+| Unchanged | 17 s, 40 s | 56 s, 124 s |
+| Those two, a relay persistence of 0.9, and a handheld timeout of 3.5 s | 15 s, 37 s | 51 s, 133 s |
+| Those, and a persistence of 0.15 for handhelds' retries | 15 s, 35 s | 53 s, 121 s |
+
+The standard error of the slowest is 2 s and 4 s. The last design, without the shorter timeout, is the commit "Keep a cell silent while a burst's proofs
+return". Two of the three failing cases passed with it, but two cases of `sos-30` failed, so it was reverted. A gain of 5 s does not decide a test whose seeds
+differ by 20 s. Slots that the relay assigns would probably be needed. Seeds and limits are unchanged.
 
 **Test:** The expected failures in `tests/promises/test_stability.py`.
 

@@ -10,6 +10,6 @@
 outsiders' packets and handhelds' updates to its own uplink. The first version let such a gateway attract handhelds for 132 s after its restart, which an existing
 test showed. Its neighbors now remember its isolation.
 
-**Test:** `test_gateway_on_a_hub_without_a_coordinator_relays_through_its_neighbor`.
+**Test:** `test_gateway_on_a_hub_without_a_coordinator_relays_through_its_neighbor`. With the finder's script on real processes, the SOS arrived after 108 s.
 
 **Cost:** The gateway needs 132 s to notice. After the move, its handhelds no longer reach members that only the isolated hub serves.

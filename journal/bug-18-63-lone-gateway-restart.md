@@ -8,6 +8,6 @@
 
 **Fix:** It solicits within 5 s if a frame of its relay names it, if it is paged, or if it has lately written to an outsider.
 
-**Test:** `test_order_reaches_an_idle_handheld_of_a_large_roster_after_its_only_gateway_restarts`.
+**Test:** `test_order_reaches_an_idle_handheld_of_a_large_roster_after_its_only_gateway_restarts`. On real processes, orders took 7 to 10 s in three restarts.
 
 **Cost:** None: the same solicitation leaves earlier.

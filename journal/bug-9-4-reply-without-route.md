@@ -12,7 +12,7 @@ counted attempts, and in 190 with this fix.
 
 In the other runs, the six waiting fragments left back to back and collided with the second relay's frames. That used up the retransmission allowance for
 outsiders' packets before the first proof could reset it. The first four attempts to a relay that answers are now exempt from it. Seeds 0 to 199 then had 1
-failure instead of 8, and seeds 200 to 399 none.
+failure instead of 8, and seeds 200 to 399 none. `bug-18-61-equal-frame-ids.md` has the cause of that one.
 
 **Test:** `tests/radio/test_route_recovery.py`. The finder's script passes on real processes.
 

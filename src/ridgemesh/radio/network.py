@@ -102,8 +102,7 @@ class RadioNetwork:
         self._modem = Modem(context, modem, limiter, lambda: link.emergency_due_s)
         self._access = ChannelAccess(context, link, self._transceiver, self._modem, congestion)
         self._parent = 0
-        self._addressed_s = self._solicited_s = -math.inf
-        self._last_solicitor = 0
+        self._addressed_s = -math.inf
         self._uplink_emergency_s = -math.inf  # When a gateway last took an emergency for command.
         self.route_change_count = 0  # Of a handheld. It includes each restart of its gateway.
 
@@ -309,9 +308,11 @@ class RadioNetwork:
         if router.parent or router.tree.list_relays():
             return []
         neighbors = [other for other in router.neighbors if other.heard_s > since_s]
+        if self.answered_s == -math.inf:  # Nodes with another uplink may never have needed this one.
+            neighbors = [other for other in neighbors if not other.has_uplink]
         neighbors.sort(key=lambda other: router.neighbors.compute_link_cost(other, other.heard_s))
         targets = [other.address for other in neighbors[:1]]
-        targets += [self._last_solicitor] * (self._solicited_s > since_s)
+        targets += [router.last_solicitor] * (router.solicited_s > since_s)
         return targets and targets + [handheld for handheld, _ in router.list_routes()[-1:]]
 
     def has_unsent_upward_packet(self) -> bool:
@@ -342,9 +343,7 @@ class RadioNetwork:
             return
         if isinstance(router, RelayRouter):
             router.beacons.record_airtime(airtime_s, now_s)
-            if frame.solicitation:
-                self._last_solicitor, self._solicited_s = frame.sender, now_s
-            elif frame.hops and frame.hops[0].next_hop == self._context.own_address and not frame.is_retry:
+            if any(hop.is_upward and hop.next_hop == self._context.own_address for hop in frame.hops):
                 self._addressed_s = now_s
             if self._congestion.takes_turns:
                 self._congestion.follow_interference(router.neighbors.interference, now_s)

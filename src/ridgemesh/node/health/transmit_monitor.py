@@ -6,6 +6,7 @@ from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.radio.network import RadioNetwork
 
 _SILENCE_MIN_S = 300.0  # Without a sign of being heard, before a probe.
+_STARTUP_S = 120.0  # Nodes that start together solicit although they hear each other.
 _PROBE_TIMEOUT_S = 100.0
 _PROBE_INTERVAL_S = 600.0
 _FAILURE_LIFETIME_S = 1500.0  # The nodes that did not answer may have left since.
@@ -17,7 +18,7 @@ class TransmitMonitor:
     def __init__(self, radio: RadioNetwork, time_scale: float, now_s: float) -> None:
         self._radio = radio
         self._time_scale = time_scale
-        self._probe_allowed_s = now_s + _SILENCE_MIN_S * time_scale
+        self._probe_allowed_s = now_s + (_STARTUP_S + _SILENCE_MIN_S) * time_scale
         self._probed_s = math.inf  # Finite while probes await their acknowledgements.
         self._failed_probe_s = -math.inf
 

@@ -60,6 +60,7 @@ class RelayRouter(Router):
         self.has_own_uplink = self._is_uplink_available = self.is_uplink_degraded = self._is_dense = False
         self.is_command_reachable = True  # Over its own uplink.
         self._root_cost = 0.0
+        self.last_solicitor, self.solicited_s = 0, -math.inf
         self.path_version = context.random.getrandbits(8)
         self._path_id = self._get_path_id(context.own_address)
         self._position = (0, context.own_address, False)  # parent, root, whether an uplink is reachable
@@ -290,6 +291,7 @@ class RelayRouter(Router):
         self.beacons.restart_beacons(now_s)
 
     def receive_solicitation(self, solicitation: Solicitation, sender: int, now_s: float) -> None:
+        self.last_solicitor, self.solicited_s = sender, now_s
         is_addressed = solicitation.target == self._context.own_address
         if is_addressed or not self._context.is_handheld(sender):
             self.beacons.add_nonce(sender, solicitation.nonce, now_s)
