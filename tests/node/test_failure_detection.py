@@ -33,7 +33,7 @@ def get_gateway_state(simulation):
     return next(record["state"] for record in records if record["call_sign"] == "gateway0")
 
 
-@pytest.mark.parametrize("neighbors", [["relay0"], ["relay0", "gateway1"]])
+@pytest.mark.parametrize("neighbors", [["relay0"], ["relay0", "relay1", "relay2", "gateway1"]])
 def test_gateway_has_no_radio_only_while_its_neighbor_does_not_hear_it(neighbors):
     links = create_chain("gateway0", *neighbors)
     simulation = create_simulation(links=links, backbone={"announces_per_s": 0.1}, startup_s=700)
