@@ -193,3 +193,23 @@ def test_fragments_with_a_gap_form_no_entry(received):
     names = [*received.encode().split(), b"a0", b"a1", b"a2"]
     fragments = [CommitFragment(name[:1], int(name[1:]), name.endswith(b"2"), name) for name in names]
     assert list(filter(None, (commits.assemble_entry(1, fragment) for fragment in fragments))) == [b"a0a1a2"]
+
+
+def test_restarted_coordinator_waits_for_a_peer_that_was_slow_but_only_once_if_it_is_off():
+    simulation = create_command_district(startup_s=0)
+    (base, peer), handheld = simulation.coordinators, simulation.handhelds[0]
+    simulation.wait_until(lambda: peer.node)
+    delay_log_messages(simulation, peer, 9)
+    simulation.advance_time(120)
+
+    def submit_after_restart(timeout_s):
+        simulation.crash_node(base)
+        simulation.restart_node(base)
+        order_id = submit_message(base, handheld.address, "Return")
+        simulation.wait_until(lambda: not base.node.replica.commits.list_pending_keys(), timeout_s)
+        return order_id
+
+    assert peer.store.has_outbox_message(submit_after_restart(60))
+    simulation.crash_node(peer)
+    for timeout_s in 60, 10:
+        submit_after_restart(timeout_s)

@@ -35,6 +35,7 @@ from ridgemesh.incident.messages import (
 )
 from ridgemesh.incident.messenger import IncidentMessenger
 from ridgemesh.incident.transfer import DIGEST_DISTANCES, BatchFetcher, BatchServer
+from ridgemesh.messaging.store.log_rows import PEER_ROUND_TRIP_COUNTER, save_peer_round_trip
 
 REPLY_TIMEOUT_S = 2.5  # Proofs wait this long for a first reply. A later reply resumes the join.
 HEARTBEAT_INTERVAL_S = 30.0
@@ -56,6 +57,8 @@ _PAUSE_S_MIN = 10.0  # A timer that is this late means that the process was stop
 # The request, the reply and a challenge of each take six, and the seventh is a margin.
 _REPLY_ROUND_TRIP_COUNT = 7
 _SLOW_REPLY_TIMEOUT_S_MAX = 45.0
+# The slowest peer's round trip is stored for the next join, whose first reply takes three, and a margin.
+_PEER_ROUND_TRIP_COUNT = 4
 
 
 class ReplicaState(StrEnum):
@@ -111,6 +114,7 @@ class Replica:
         self._announce_at_s = math.inf
         self._errors = _ErrorRecorder()
         self._connected_at_s = self._slow_reply_deadline_s = now_s
+        self._stored_round_trip_s = context.store.get_counter(PEER_ROUND_TRIP_COUNTER)
         self._start_join(_UPLINK_TIMEOUT_S, now_s)
 
     def _start_join(self, reply_timeout_s: float, now_s: float) -> None:
@@ -181,6 +185,8 @@ class Replica:
 
     def handle_uplink_ready(self, now_s: float) -> None:
         timeout_s = _REPLY_ROUND_TRIP_COUNT * (now_s - self._connected_at_s)
+        if self._stored_round_trip_s:
+            timeout_s = max(timeout_s, _PEER_ROUND_TRIP_COUNT * (self._stored_round_trip_s + 0.5))
         self._slow_reply_deadline_s = now_s + min(timeout_s, _SLOW_REPLY_TIMEOUT_S_MAX)
         self._request_replies(now_s)
 
@@ -220,6 +226,7 @@ class Replica:
                         self.merge_entries([body])
                 case CommitReply():
                     self.commits.receive_reply(peer, message, now_s)
+                    self._save_round_trip(now_s)
         if not has_own_change and self._change_count != self._log.change_count:
             self._change_count = self._log.change_count
             self._schedule_repetition(now_s)
@@ -247,6 +254,8 @@ class Replica:
             # The claim states the clock by which the new messages expire, so it must precede them.
             self.acquire_lease(get_outbox_lease_id(self._context.short_address), now_s)
         self.commits.handle_timer(now_s)
+        if self._context.network.has_uplink and self._heard_at_s == -math.inf:
+            self._save_round_trip(now_s)
         with self._errors:
             self._server.handle_timer(now_s)
         self._log_checked_at_s = now_s
@@ -286,6 +295,14 @@ class Replica:
         if self.is_catching_up or is_lagging or self._is_reply_expected(now_s):
             return ReplicaState.CATCHING_UP
         return ReplicaState.CURRENT if is_confirmed or not self._list_peers() else ReplicaState.ALONE
+
+    def _save_round_trip(self, now_s: float) -> None:
+        """The value falls once a slow peer has had time to answer, so one that is off delays one join."""
+        round_trip_s, stored_s = round(self.commits.get_round_trip_s()), self._stored_round_trip_s
+        if round_trip_s > stored_s or (2 * round_trip_s < stored_s and now_s >= self._slow_reply_deadline_s):
+            self._stored_round_trip_s = round_trip_s
+            with self._errors, self._context.store.open_transaction():
+                save_peer_round_trip(self._context.store, round_trip_s)
 
     def _is_awaiting_peers(self) -> bool:
         """Return whether an online peer may not have had the time to answer yet."""

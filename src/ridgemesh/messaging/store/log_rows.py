@@ -11,6 +11,7 @@ from ridgemesh.messaging.store.messages import DamagedRowError, MessageStore, fo
 
 EMPTY_DIGEST = 0
 REPLAY_COUNTER = "log_replay_row_id"  # The rows before it are still to be applied again. If it is 0, all are.
+PEER_ROUND_TRIP_COUNTER = "peer_round_trip_s"
 
 _KEY_COUNT_MAX = 500  # In one statement.
 
@@ -140,3 +141,9 @@ def _parse_row(row: sqlite3.Row) -> LogRow:
     if not isinstance(body, bytes) or (body and checksum not in (None, crc32(body))):
         raise DamagedRowError(row_id)
     return LogRow(row_id, key, digest, body)
+
+
+def save_peer_round_trip(store: MessageStore, round_trip_s: int) -> None:
+    store.execute_statement(
+        "REPLACE INTO counters (name, value) VALUES (?, ?)", PEER_ROUND_TRIP_COUNTER, round_trip_s
+    )
