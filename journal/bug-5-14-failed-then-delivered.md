@@ -22,3 +22,4 @@ The tests are in `tests/incident/test_single_outcome.py`. The second case showed
 
 - **Cost.** While a peer is online, an order that has changed hands fails 2 to 4 s later, or by a round trip more on a slow uplink. A restart in that time loses a held late proof.
 - **No fix exists** for a coordinator that cannot reach the one with the proof. It sees the same in a run with a delivery and in one without, so it must either stay pending or risk the wrong failure. The wait while catching up is the other side of that choice.
+- **Follow-up.** The tester of this change, a model, found that a returning author failed an order before a peer on a slow uplink could answer. While no peer has answered, such an order now stays pending for 32 s after each registration (`test_returning_author_waits_for_a_peer_that_has_become_slow`).

@@ -12,4 +12,4 @@
 - **The same mistake elsewhere.** A first reply takes six round trips to the hub, so five registration times were too few at simulated latencies of 1.7 s; it is now seven. A peer's round trip counted as 0 until it was measured. A long entry was confirmed after eight requests while the peer's fetch was behind, and is now sent in fragments (`test_long_order_has_a_second_copy_at_a_peer_whose_fetch_makes_no_progress`).
 - **Cost of those.** After a start, a request can wait 45 s for the registration and 45 s for a peer. A lone coordinator's first proofs wait 40% longer. 0.3.0 ignores the fragments, and shows them as its log's `last_error`.
 - **Limit.** A coordinator that is reconnecting after an outage, or has not yet heard a peer that has just connected, is alone and does not wait.
-- **Follow-up.** The tester of this change, a model, found that a restarted coordinator with a fast uplink took a slow peer for absent. The slowest round trip is now stored (`test_restarted_coordinator_waits_for_a_peer_that_was_slow_but_only_once_if_it_is_off`). If that peer is off, one join delays proofs, responses and earlier pending orders by up to 42 s. A peer that this disk has never measured still gets only the short wait.
+- **Follow-up.** The tester of this change, a model, found that a restarted coordinator with a fast uplink took a slow peer for absent. The slowest round trip is now stored (`test_restarted_coordinator_waits_for_a_peer_that_was_slow_but_only_once_if_it_is_off`). If that peer is off, one join delays proofs, responses and earlier pending orders by up to 42 s. A peer that this disk has never measured still gets only the short wait. **That is open** (`test_restarted_coordinator_waits_for_a_slow_peer_that_it_has_not_measured`): waiting for it would delay the first proofs and responses of every lone coordinator by about 30 s.

@@ -213,3 +213,15 @@ def test_restarted_coordinator_waits_for_a_peer_that_was_slow_but_only_once_if_i
     simulation.crash_node(peer)
     for timeout_s in 60, 10:
         submit_after_restart(timeout_s)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an unmeasured slow peer counts as absent")
+def test_restarted_coordinator_waits_for_a_slow_peer_that_it_has_not_measured():
+    simulation = create_command_district()
+    (base, peer), handheld = simulation.coordinators, simulation.handhelds[0]
+    simulation.crash_node(base)
+    delay_log_messages(simulation, peer, 9)
+    simulation.restart_node(base)
+    order_id = submit_message(base, handheld.address, "Return")
+    simulation.wait_until(lambda: not base.node.replica.commits.list_pending_keys())
+    assert peer.store.has_outbox_message(order_id)

@@ -94,3 +94,14 @@ def test_only_sender_fails_its_order_at_the_expiry():
     rig = OrderRig()
     rig.advance_to(EXPIRY_S - 0.1)
     assert rig.wait_for_outcome(rig.author, timeout_s=0.2) == "failed"
+
+
+def test_returning_author_waits_for_a_peer_that_has_become_slow():
+    rig = OrderRig()
+    rig.simulation.crash_node(rig.author)
+    rig.advance_to(60)
+    rig.deliver_proof(rig.peer)
+    rig.advance_to(EXPIRY_S + 2)
+    rig.simulation.apply_event("pause", node=rig.peer.name, duration_s=9)
+    rig.simulation.restart_node(rig.author)
+    assert rig.wait_for_outcome(rig.author) == "delivered"

@@ -59,6 +59,7 @@ _REPLY_ROUND_TRIP_COUNT = 7
 _SLOW_REPLY_TIMEOUT_S_MAX = 45.0
 # The slowest peer's round trip is stored for the next join, whose first reply takes three, and a margin.
 _PEER_ROUND_TRIP_COUNT = 4
+_FIRST_REPLY_TIME_S_MAX = 32.0  # With a round trip of 10 s.
 
 
 class ReplicaState(StrEnum):
@@ -113,6 +114,7 @@ class Replica:
         self._recent_bodies: deque[bytes] = deque(maxlen=_RECENT_BODY_COUNT)
         self._announce_at_s = math.inf
         self._errors = _ErrorRecorder()
+        self._ready_at_s = -math.inf
         self._connected_at_s = self._slow_reply_deadline_s = now_s
         self._stored_round_trip_s = context.store.get_counter(PEER_ROUND_TRIP_COUNTER)
         self._start_join(_UPLINK_TIMEOUT_S, now_s)
@@ -165,6 +167,8 @@ class Replica:
         self._detect_pause(now_s)
         if self._is_joining or self._rejoin_at_s < math.inf or self._is_reply_expected(now_s):
             return math.inf
+        if self._is_first_reply_possible(now_s) and self._context.network.has_uplink:
+            return math.inf
         is_leased_to_peer = self.leases.is_leased_to_peer(lease_id := self._get_lease_id(author), now_s)
         if self._fetcher.is_idle and not (is_leased_to_peer or self.commits.online_peers):
             return 0.0
@@ -184,6 +188,7 @@ class Replica:
             self._slow_reply_deadline_s = now_s + _SLOW_REPLY_TIMEOUT_S_MAX
 
     def handle_uplink_ready(self, now_s: float) -> None:
+        self._ready_at_s = now_s
         timeout_s = _REPLY_ROUND_TRIP_COUNT * (now_s - self._connected_at_s)
         if self._stored_round_trip_s:
             timeout_s = max(timeout_s, _PEER_ROUND_TRIP_COUNT * (self._stored_round_trip_s + 0.5))
@@ -296,13 +301,19 @@ class Replica:
             return ReplicaState.CATCHING_UP
         return ReplicaState.CURRENT if is_confirmed or not self._list_peers() else ReplicaState.ALONE
 
-    def _save_round_trip(self, now_s: float) -> None:
+    def _save_round_trip(self, now_s: float, estimate_s: float = 0.0) -> None:
         """The value falls once a slow peer has had time to answer, so one that is off delays one join."""
-        round_trip_s, stored_s = round(self.commits.get_round_trip_s()), self._stored_round_trip_s
+        round_trip_s = round(estimate_s or self.commits.get_round_trip_s())
+        stored_s = self._stored_round_trip_s
         if round_trip_s > stored_s or (2 * round_trip_s < stored_s and now_s >= self._slow_reply_deadline_s):
             self._stored_round_trip_s = round_trip_s
             with self._errors, self._context.store.open_transaction():
                 save_peer_round_trip(self._context.store, round_trip_s)
+
+    def _is_first_reply_possible(self, now_s: float) -> bool:
+        """Return whether no peer has answered, and one on the slowest supported uplink still can."""
+        is_early = now_s < self._ready_at_s + _FIRST_REPLY_TIME_S_MAX
+        return is_early and self._heard_at_s == -math.inf and bool(self._list_peers())
 
     def _is_awaiting_peers(self) -> bool:
         """Return whether an online peer may not have had the time to answer yet."""
@@ -375,6 +386,8 @@ class Replica:
                 self._fetcher.record_merged_range(peer, announcement.digests[-1], announcement.digests[0])
         head = self._log.read_head()
         self._fetcher.add_target(peer, announcement.digests, now_s)
+        if self._is_first_reply_possible(now_s) and not announcement.requests_reply:
+            self._save_round_trip(now_s, (now_s - self._ready_at_s) / (_PEER_ROUND_TRIP_COUNT - 1))
         self._heard_at_s = now_s
         if announcement.requests_reply:
             for claim in self.leases.list_claims(now_s):
