@@ -14,7 +14,7 @@ from support.processes import assert_text_is_delivered, bind_socket, wait_until
 from support.serial_devices import SerialTnc
 
 from ridgemesh.core.arena import Arena
-from ridgemesh.core.errors import InputError
+from ridgemesh.core.errors import InputError, StorageError
 from ridgemesh.crypto.roster_changes import get_update
 from ridgemesh.messaging.model import InboxMessage, Location
 from ridgemesh.messaging.store.database import open_database
@@ -23,6 +23,7 @@ from ridgemesh.node.context import NodeContext
 from ridgemesh.node.directory import load_node
 from ridgemesh.node.layout import NodeLayout
 from ridgemesh.node.names import resolve_address
+from ridgemesh.node.updates.membership_writer import MembershipWriter
 from ridgemesh.node.updates.updater import MembershipUpdater
 from ridgemesh.provisioning.update_file import read_update_file
 
@@ -119,7 +120,8 @@ def test_revoked_call_sign_can_be_issued_again_and_its_old_key_opens_nothing(nod
     assert load_node(nodes_directory / "relay").membership.short_address == 5
     with pytest.raises(InputError):
         read_update_file(Path("d/district.update")).unwrap_credentials(old_node.identity, 2)
-    assert "revokes this node" in run_line("publish d/district.update -n d/nodes/lost", expected_status=2)
+    output = run_line("publish d/district.update -n d/nodes/lost", expected_status=2)
+    assert "revokes this node" in output and "add it as a new member" in output
 
 
 def test_reissued_call_sign_resolves_to_the_new_member_in_any_spelling(nodes_directory):
@@ -219,3 +221,25 @@ def test_changes_spread_between_real_processes(tmp_path):
             wait_for_key(guest)
             assert_text_is_delivered(absent, guest, "rejoined")
         assert [message["text"] for message in base.list_inbox()] == ["before"]
+
+
+def test_publish_compares_the_update_with_the_unsaved_roster_of_the_node(nodes_directory, monkeypatch):
+    monkeypatch.setattr(MembershipWriter, "_write_roster", Mock(side_effect=StorageError("disk is full")))
+    node = load_node(nodes_directory / "base")
+    context = NodeContext(node.config.role, node.identity, Random(1), node.membership)
+    updater = MembershipUpdater(context, Arena(MembershipUpdater.STATE_BYTES), Mock(), 0)
+    client = Mock(
+        get_status=lambda: {"membership": updater.get_status()},
+        apply_membership_item=lambda item, data: getattr(
+            updater, f"apply_{item}", updater.apply_authority_grant
+        )(data, 0),
+    )
+    monkeypatch.setattr("ridgemesh.cli.publish.NodeClient", Mock(return_value=client))
+    run_line("district backup d other")
+    run_line("district revoke d lost")
+    run_line("district revoke other north")
+    assert "passes on" in run_line("publish d/district.update -n d/nodes/base", expected_status=2)
+    assert "conflicts" in run_line("publish other/district.update -n d/nodes/base", expected_status=2)
+    run_line("district merge d other/roster.bin")
+    for _ in range(2):
+        assert "passes on" in run_line("publish d/district.update -n d/nodes/base", expected_status=2)

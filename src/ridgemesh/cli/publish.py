@@ -6,8 +6,28 @@ import click
 
 from ridgemesh.cli.node_options import node_option
 from ridgemesh.core.errors import InputError, StorageError
+from ridgemesh.crypto.roster import Roster
 from ridgemesh.crypto.roster_changes import get_update, undo_changes
-from ridgemesh.daemon.client import NodeClient
+from ridgemesh.daemon.client import NodeClient, NodeUnavailableError
+
+
+def _undo_conflicting_changes(client: NodeClient, roster: Roster, update_path: Path) -> None:
+    """Bring the running node to an ancestor of `roster`. On a full disk, its roster.bin is obsolete."""
+    status = client.get_status()["membership"]
+    number = status["roster_number"]
+    if roster.get_fingerprint(number).hex() == status["roster_fingerprint"]:
+        return None
+    for abandonment in roster.list_abandonments(number):
+        try:
+            return client.apply_membership_item("abandonment", abandonment)
+        except NodeUnavailableError:
+            raise
+        except InputError:  # The node refuses the abandonment of another history.
+            continue
+    raise InputError(
+        f"{update_path} conflicts with or precedes roster {number}, which the node uses but has not saved; "
+        "free some space, wait 30 s, and publish again"
+    )
 
 
 @click.command("publish")
@@ -35,7 +55,10 @@ def command(update_path: Path, directory: Path) -> None:
         )
     member = roster.find_member(node.identity.address)
     if member is None:
-        raise InputError(f"{update_path} revokes this node; publish it on another")
+        raise InputError(
+            f"{update_path} revokes this node; publish it on another. To use this device again, "
+            "add it as a new member with `ridgemesh district add`"
+        )
 
     if abandonment and not undo_changes(node_roster, abandonment).get_member(membership.short_address):
         # The node was added in the abandoned history, and cannot change its short address while it runs.
@@ -46,8 +69,7 @@ def command(update_path: Path, directory: Path) -> None:
         click.echo(f"The directory has {describe_roster(roster)}. Start the node.")
         return
     client = NodeClient(directory)
-    if abandonment:
-        client.apply_membership_item("abandonment", abandonment)
+    _undo_conflicting_changes(client, roster, update_path)
     for number in range(client.get_status()["membership"]["roster_number"] + 1, roster.number + 1):
         client.apply_membership_item("update", get_update(roster, number) or b"")
     client.apply_membership_item("key", update_file.get_wrapped_grant(member.short_address))

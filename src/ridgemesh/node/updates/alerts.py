@@ -66,7 +66,8 @@ _POLICIES: dict[int, _Policy] = {
 }
 _ABANDONED_TEXT = (
     "This device was added in a roster that the authority has abandoned. Stop it, and run "
-    "`ridgemesh publish` on its directory with the newest update file."
+    "`ridgemesh publish` on its directory with the newest update file. If that file revokes this device, "
+    "add it as a new member instead."
 )
 
 
