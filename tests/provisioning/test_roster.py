@@ -5,7 +5,7 @@ from hashlib import sha256
 from random import Random
 
 import pytest
-from support.membership import create_addition
+from support.membership import create_addition, create_district, revoke_node
 
 from ridgemesh.core.errors import InputError, MalformedPacketError
 from ridgemesh.core.payloads import COMMAND_ADDRESS
@@ -26,6 +26,7 @@ from ridgemesh.crypto.roster_changes import (
     undo_changes,
 )
 from ridgemesh.provisioning.merge import find_abandonment, is_ancestor, merge_rosters
+from ridgemesh.testbed.sim.authority import sign_changes
 
 AUTHORITY = generate_identity(Random(1))
 
@@ -171,3 +172,22 @@ def test_call_sign_that_both_histories_issued_stays_unique():
     result = merge_rosters(AUTHORITY, own, other)
     assert [member.call_sign for member in result.roster if not member.is_revoked] == ["H1", "NEW"]
     assert [member.call_sign for member in result.dropped_members] == ["new"]
+
+
+def test_revoked_member_gets_no_key_from_a_node_that_has_only_part_of_a_merge():
+    simulation = create_district()
+    district, base = simulation.district, simulation.coordinators[0]
+    own, updater = copy(base.host.membership.roster), base.node.updater
+    address = len(own) + 1
+    sign_changes(district, own, create_addition(Role.HANDHELD), encode_revocation(address), KEY_REPLACEMENT)
+    revoke_node(simulation, simulation.handhelds[0])  # The added member never held this key of epoch 1.
+    roster = base.host.membership.roster
+    merged = merge_rosters(district.authority, own, roster).roster
+    assert merged.read_record(address).is_revoked
+    for number in range(roster.number + 1, merged.number + 1):
+        updater.apply_update(get_update(merged, number), base.host.now_s)
+        request = updater.create_request()._replace(version=(number, 0))
+        assert updater.create_response(address, request, 74, base.host.now_s) is None
+        assert not updater.create_preview([address]).payload
+        relay_address = simulation.relays[0].host.membership.short_address
+        assert updater.create_response(relay_address, request, 74, base.host.now_s)

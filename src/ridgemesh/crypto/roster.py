@@ -267,6 +267,14 @@ class Roster:
         """Return whether the district's first roster lacks `short_address`."""
         return short_address > len(self) - self._read_change_types().count(ChangeType.ADDITION)
 
+    def is_added_after_epoch(self, short_address: int, key_epoch: int) -> bool:
+        """Return whether `short_address` was added after the replacement of the key of `key_epoch`."""
+        if key_epoch >= self.key_epoch:
+            return False
+        separator = bytes([ChangeType.KEY_REPLACEMENT])
+        _, *later_changes = self._read_change_types().rsplit(separator, self.key_epoch - key_epoch)
+        return short_address > len(self) - b"".join(later_changes).count(ChangeType.ADDITION)
+
     def has_revocation_since_key_replacement(self) -> bool:
         change_types = self._read_change_types()
         return change_types.rfind(ChangeType.REVOCATION) > change_types.rfind(ChangeType.KEY_REPLACEMENT)

@@ -59,12 +59,9 @@ def merge_rosters(authority: Identity, own: Roster, other: Roster) -> MergeResul
             sign_change(roster, authority, encode_revocation(match.short_address))
     call_signs = {normalize_name(member.call_sign) for member in roster if not member.is_revoked}
     for member in abandoned:
-        if roster.find_record(member.address):
+        if member.is_revoked or roster.find_record(member.address):
             continue
-        if member.is_revoked:
-            _add_revoked_member(authority, roster, abandoned, member)
-        elif normalize_name(member.call_sign) in call_signs:
-            _add_revoked_member(authority, roster, abandoned, member)
+        if normalize_name(member.call_sign) in call_signs:
             result.dropped_members.append(member)
         else:
             sign_change(roster, authority, encode_addition(member))
@@ -76,6 +73,7 @@ def merge_rosters(authority: Identity, own: Roster, other: Roster) -> MergeResul
     # Both histories share the key chains, so each has given its keys to devices that the other revoked.
     while roster.key_epoch <= max(own.key_epoch, other.key_epoch):
         sign_change(roster, authority, KEY_REPLACEMENT)
+    _add_revoked_members(authority, roster, abandoned)
     generations = [key.generation for key in (own.get_command_key(), other.get_command_key()) if key]
     sign_command_key(roster, authority, max(generations, default=-1) + 1)
     for abandonment in _list_new_abandonments(authority, continued, abandoned):
@@ -92,13 +90,20 @@ def _list_replacement_members(history: Roster, merged: Roster) -> list[Member]:
     return [m for m in merged if not m.is_revoked and normalize_name(m.call_sign) in call_signs]
 
 
-def _add_revoked_member(authority: Identity, roster: Roster, abandoned: Roster, member: Member) -> None:
-    """Keep the record and proof key that the stored messages, alerts and proofs of `member` need."""
-    if member.role in MEMBER_ENDPOINT_ROLES:
+def _add_revoked_members(authority: Identity, roster: Roster, abandoned: Roster) -> None:
+    """Keep the remaining records and proof keys of `abandoned`, for stored messages, alerts and proofs.
+
+    Each is a member between its addition and its revocation. The key epoch of `roster` must therefore be one
+    that no node holds, and it is replaced here.
+    """
+    members = [m for m in abandoned if m.role in MEMBER_ENDPOINT_ROLES and not roster.find_record(m.address)]
+    for member in members:
         sign_change(roster, authority, encode_addition(member))
         if key := abandoned.find_proof_key(member.short_address):
             sign_change(roster, authority, encode_proof_key(key._replace(short_address=len(roster))))
         sign_change(roster, authority, encode_revocation(len(roster)))
+    if members:
+        sign_change(roster, authority, KEY_REPLACEMENT)
 
 
 def _list_new_abandonments(authority: Identity, continued: Roster, abandoned: Roster) -> list[bytes]:

@@ -410,6 +410,9 @@ class MembershipUpdater:
         return True
 
     def _get_entitled_member(self, short_address: int) -> Member | None:
+        # A member joins with the key of its epoch. One that lacks it is a revoked member in a merge.
+        if self.membership.roster.is_added_after_epoch(short_address, self.membership.key_epoch):
+            return None
         is_revoked = short_address in self.membership.pending_revocations
         return None if is_revoked else self.membership.roster.get_member(short_address)
 
