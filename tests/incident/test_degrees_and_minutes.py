@@ -65,7 +65,7 @@ def test_location_option_refuses_a_number_that_could_be_minutes_or_an_altitude(t
 
 @pytest.mark.parametrize("angles", ["46.55832,7.83521,", " 46.55832, 7.83521, ", "46.55832 -7.83521 "])
 @pytest.mark.parametrize(
-    "altitude", ["2,450", "2,450.5", "2 450", "2\u202f450", "2.450", "2.450,5", "12,450"]
+    "altitude", ["2,450", "2,450.5", "2 450", "2\u202f450", "2.450", "2.450,5", "12,450", "02,450"]
 )
 def test_altitude_with_a_thousands_separator_is_refused(angles, altitude):
     with pytest.raises(InputError, match=r"thousands separator; write the altitude as 1?2450"):

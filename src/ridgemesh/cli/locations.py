@@ -8,7 +8,7 @@ from ridgemesh.incident.coordinates import parse_coordinates
 _LOCATION_FIELDS = ("lat", "lon", "altitude_m", "accuracy_m")
 _NUMBER_PATTERN = re.compile(r"[-+]?\d+(\.\d+)?")
 # Both angles, and then digits that are either an altitude in thousands, or a low one and what follows it.
-_GROUPED_ALTITUDE_PATTERN = re.compile(r"(?:[^\s,;]+[\s,;]+){2}(([-+]?[1-9]\d?)[.,\s](\d{3}))(?!\d)")
+_GROUPED_ALTITUDE_PATTERN = re.compile(r"(?:[^\s,;]+[\s,;]+){2}(0*([-+]?0*[1-9]\d?)[.,\s](\d{3}))(?!\d)")
 
 
 def parse_location(text: str) -> dict[str, float]:
