@@ -321,3 +321,35 @@ def test_delayed_fix_does_not_make_a_standby_caltopo_feed_forward(monkeypatch):
     with suppress(ConnectionResetError):
         asyncio.run(feed._report_positions())
     assert not feed.get_status()["is_log_forwarded"]
+
+
+def test_restarted_feed_without_a_hub_does_not_raise_an_sos_that_a_peer_has_cancelled(monkeypatch):
+    simulation, notice_id = create_district_with_alert(monkeypatch)
+    spare = simulation.coordinators[1]
+    list_repeated_events(spare, cancel_alert(simulation, notice_id))
+    assert (60, "b-a-o-tbl") not in list_repeated_events(spare)
+    monkeypatch.setattr(FeedArbiter, "is_isolated", False)
+    assert (60, "b-a-o-tbl") in list_repeated_events(spare)
+
+
+def test_failed_request_for_the_time_of_caltopo_is_retried(monkeypatch):
+    network = MemberNetwork()
+    base, member = network.endpoints
+    base.clock_error_s = 600
+    monkeypatch.setattr(time, "time", base.get_utc_s)
+    monkeypatch.setattr("ridgemesh.daemon.feeds.caltopo_feed.POLL_INTERVAL_S", 0)
+    response = Mock(status=200, getheader=lambda *_: formatdate(network.get_utc_s(), usegmt=True))
+    connection = Mock(getresponse=Mock(side_effect=[ConnectionRefusedError, response, response]))
+    monkeypatch.setattr("ridgemesh.daemon.feeds.caltopo_feed.HTTPConnection", Mock(return_value=connection))
+    take_lease = Mock(side_effect=[True, True, True, ConnectionResetError])
+
+    def acquire_feed(server_name, is_working):
+        if not take_lease.called:
+            member.send_message(base, Location(46.5, 7.8))
+        network.advance_time(10)
+        return take_lease()
+
+    feed = CalTopoFeed("http://127.0.0.1:1", "KEY", base.messenger, Mock(acquire_feed=acquire_feed))
+    with suppress(ConnectionResetError):
+        asyncio.run(feed._report_positions())
+    assert feed.get_status()["sent_count"] == 1 and not feed.get_status()["error"]

@@ -19,6 +19,7 @@ from ridgemesh.messaging.store.positions import Position, find_newest_fix_times_
 CALTOPO_FIX_AGE_MAX_S = 180
 
 _CLOCK_REQUEST_INTERVAL_S = 60.0
+_CLOCK_RETRY_INTERVAL_S = 5.0
 _CLOCK_TOLERANCE_S = 30.0  # By which a sender's clock may be ahead of the server's.
 _OLD_FIX_ERROR = (
     f"the last fix was over {CALTOPO_FIX_AGE_MAX_S} s old on arrival; it was delayed, or this clock is fast"
@@ -43,6 +44,7 @@ class CalTopoFeed:
         self._context = messenger.context
         self._server_offset_s = math.inf  # The server's Unix time minus this node's steady time.
         self._clock_request_due_s = -math.inf
+        self._unverified_positions: set[Position] = set()  # They await the server's time.
 
     async def maintain_connection(self) -> None:
         await self._connection.run_forever(self._report_positions)
@@ -85,13 +87,21 @@ class CalTopoFeed:
         """Ask for the server's time if a fix looks old on arrival, because this node's clock may be fast."""
         now_s = self._context.clock.get_steady_s()
         positions = {position for _, position in self._positions.read_positions().values()}
-        if now_s >= self._clock_request_due_s and any(
-            self._find_sender_time_s(position) is not None and not self._is_fresh(position)
-            for position in positions - (self._known_positions or set())
-        ):
-            with suppress(OSError):
-                await asyncio.to_thread(self._exchange_request, "HEAD", f"{self._base_url.path}/")
-                self._clock_request_due_s = now_s + _CLOCK_REQUEST_INTERVAL_S
+        self._unverified_positions = {
+            position
+            for position in positions - ((self._known_positions or set()) - self._unverified_positions)
+            if self._find_sender_time_s(position) is not None and not self._is_fresh(position)
+        }
+        if now_s < self._clock_request_due_s or not self._unverified_positions:
+            return
+        try:
+            await asyncio.to_thread(self._exchange_request, "HEAD", f"{self._base_url.path}/")
+        except OSError:
+            self._clock_request_due_s = self._context.clock.get_steady_s() + _CLOCK_RETRY_INTERVAL_S
+            return
+        if any(map(self._is_fresh, self._unverified_positions)):
+            self._is_last_fix_old = False
+        self._clock_request_due_s, self._unverified_positions = now_s + _CLOCK_REQUEST_INTERVAL_S, set()
 
     def _find_sender_time_s(self, position: Position) -> float | None:
         """Return the time of `position` by its sender's clock, or None if it is too old by any clock."""

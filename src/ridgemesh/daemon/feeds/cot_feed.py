@@ -11,6 +11,7 @@ from ipaddress import ip_address
 from operator import itemgetter
 from pathlib import Path
 
+from ridgemesh.core.errors import StorageError
 from ridgemesh.crypto.roster import Member, Role
 from ridgemesh.daemon.feeds.cot import (
     STALE_AFTER_S,
@@ -32,6 +33,7 @@ from ridgemesh.incident.sos import SosAlert, SosService
 from ridgemesh.messaging.messenger import Messenger
 from ridgemesh.messaging.model import InboxMessage, get_notice
 from ridgemesh.messaging.store.conversations import get_steady_time_s
+from ridgemesh.messaging.store.feed_ends import read_ended_uids, write_ended_uids
 from ridgemesh.messaging.store.positions import Position, list_shared_position_senders
 from ridgemesh.node.config import NodeConfig, parse_tcp_address
 
@@ -64,6 +66,10 @@ class CotFeed:
         self._sos = SosService(messenger)
         self._connection = Reconnector(f"Cursor on Target feed {config.cot}")
         self._peer_events = PeerEvents()
+        self._applied_ends: set[str] = set()  # The uids that `_has_server_end` omitted in the last poll.
+        self._stored_ends: set[str] = set()
+        with suppress(StorageError):
+            self._stored_ends = read_ended_uids(self._context.store)
         self._sent_count = 0
         self._alerts_without_position = 0
 
@@ -129,6 +135,8 @@ class CotFeed:
         self, send_event: Callable[[bytes], Awaitable[object]], server_name: str | None
     ) -> None:
         self._connection.mark_connected()
+        for uid in self._stored_ends:
+            self._peer_events.record_end(uid, time.monotonic())
         due_times_s: dict[Hashable, float] = {}
         working_from_s = math.inf if self._has_lost_connection else -math.inf
         while True:
@@ -136,6 +144,7 @@ class CotFeed:
                 server_name, time.monotonic() > working_from_s
             )
             now_s, events = time.monotonic(), self._list_events(server_name)
+            self._save_applied_ends()
             due_times_s = {state: due_times_s.get(state, -math.inf) for state in events}
             # Changes precede repetitions, of which thousands can be due. The rest waits for the next poll.
             for state, due_s in sorted(due_times_s.items(), key=itemgetter(1)):
@@ -150,12 +159,19 @@ class CotFeed:
                     break
             await asyncio.sleep(now_s + POLL_INTERVAL_S - time.monotonic())
 
+    def _save_applied_ends(self) -> None:
+        """A restart must not undo a peer's cancellation. The next poll repeats a failed write."""
+        if self._applied_ends != self._stored_ends:
+            with suppress(StorageError):
+                write_ended_uids(self._context.store, self._applied_ends)
+                self._stored_ends = self._applied_ends
+
     def _list_events(self, server_name: str | None = None) -> dict[Hashable, Callable[[], bytes]]:
         """Return an encoder for each current event, alerts first, keyed by the state that it reports."""
         utc_s = time.time()
         positions = self._positions.read_positions()
         events: dict[Hashable, Callable[[], bytes]] = {}
-        self._alerts_without_position = 0
+        self._alerts_without_position, self._applied_ends = 0, set()
         assert self._context.roster is not None
         for alert in self._list_alerts():
             # A sender that was revoked with its radio still needs help, and its alert an end.
@@ -191,9 +207,11 @@ class CotFeed:
     def _has_server_end(self, uid: str) -> bool:
         """A node with a hub relies on the incident log, which no TAK client can forge."""
         end_s = self._peer_events.get_end_time_s(uid)
-        return end_s is not None and (
+        if end_s is not None and (
             self._arbiter.is_isolated or time.monotonic() < end_s + ISOLATION_DETECTION_S
-        )
+        ):
+            self._applied_ends.add(uid)
+        return uid in self._applied_ends
 
     def _has_server_newer_fix(self, member: Member, fix: Position) -> bool:
         point = fix.location.lat, fix.location.lon

@@ -37,6 +37,9 @@ class PeerEvents:
             with suppress(ParseError, KeyError, ValueError, OverflowError):
                 self._record_event(start_tag + content + b"</event>", now_s)
 
+    def record_end(self, uid: str, now_s: float) -> None:
+        insert_bounded(self._ended_uids, uid, self._ended_uids.get(uid, now_s), _UID_COUNT_MAX)
+
     def get_end_time_s(self, uid: str) -> float | None:
         return self._ended_uids.get(uid)
 
@@ -59,9 +62,7 @@ class PeerEvents:
         if UID_PREFIX not in uid or len(uid) > _UID_LENGTH_MAX:
             return
         if ended_uid := find_ended_uid(uid, event.attrib["type"]):
-            insert_bounded(
-                self._ended_uids, ended_uid, self._ended_uids.get(ended_uid, now_s), _UID_COUNT_MAX
-            )
+            self.record_end(ended_uid, now_s)
         elif point is not None:
             time_s = datetime.fromisoformat(event.attrib["time"]).timestamp()
             coordinates = float(point.attrib["lat"]), float(point.attrib["lon"])
