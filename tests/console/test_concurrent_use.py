@@ -18,12 +18,18 @@ STOP_ORDER = "STOP, avalanche risk, return"
 
 
 @pytest.fixture
-def start_member(tmp_path, monkeypatch, hub_port):
+def extra_handheld_count():
+    return 0
+
+
+@pytest.fixture
+def start_member(tmp_path, monkeypatch, hub_port, extra_handheld_count):
     """Yield a function that starts a member of a district with three handhelds and no radio channel."""
     monkeypatch.chdir(tmp_path)
     Path("roster.csv").write_text(
         "call sign,role,team\nEast,coordinator,\nWest,coordinator,\nNorth,gateway,\n"
         "Ann,handheld,Ridge\nBen,handheld,Ridge\nCyd,handheld,Ridge\n"
+        + "".join(f"H{index},handheld,\n" for index in range(extra_handheld_count))
     )
     with bind_socket() as modem, ExitStack() as nodes:
         modem_url = f"kiss+tcp://127.0.0.1:{modem.getsockname()[1]}"
@@ -97,6 +103,45 @@ def test_team_editor_asks_before_it_replaces_a_newer_assignment(start_member, op
     expect(page.locator("summary", has_text="Hasty")).to_contain_text("Search the upper gully")
 
 
+def test_team_draft_does_not_revert_a_later_move(start_member, open_console):
+    client = start_member("east")
+    page = open_console(client)
+
+    def open_editor():
+        page.locator("summary", has_text="Ridge").click()
+        click_link(page, "Change members or assignment")
+
+    click_link(page, "Teams")
+    open_editor()
+    page.get_by_label("Assignment").fill("Sweep the gully")
+    page.get_by_label("Cyd").uncheck()
+    click_link(page, "Teams")
+    client.save_team({"name": "Hasty", "members": ["Ben"], "assignment": STOP_ORDER})
+    expect(page.locator("summary", has_text="Hasty")).to_be_visible()
+    open_editor()
+    expect(page.get_by_label("Cyd")).not_to_be_checked()
+    page.get_by_label("Cyd").check()
+    click_button(page, "Save and send")
+    expect(page.locator("summary", has_text="Sweep the gully")).to_be_visible()
+    assert get_team(client) == (STOP_ORDER, 1)
+
+
+@pytest.mark.parametrize("extra_handheld_count", [210])
+@pytest.mark.parametrize("expiry_s", [1, 3600], ids=["failed", "pending"])
+def test_copies_of_a_callout_do_not_hide_earlier_orders(start_member, open_console, expiry_s):
+    client = start_member("east")
+    client.send_message({"to": "Ann", "text": STOP_ORDER, "expiry_s": expiry_s})
+    client.send_group_message({"team": "Ridge", "text": "Regroup", "expiry_s": expiry_s})
+    callout = {"is_to_everyone": True, "is_callout": True, "text": "Muster", "expiry_s": expiry_s}
+    client.send_group_message(callout)
+    wait_until(lambda: expiry_s > 1 or not client.list_outbox(1, "pending"))
+    page = open_console(client)
+    click_link(page, "Not delivered")
+    expect(page.locator(".message").first).to_be_visible()
+    texts = page.locator(".message .text").all_text_contents()
+    assert (texts.count(STOP_ORDER), texts.count("Regroup"), texts[0]) == (1, 3, "Muster")
+
+
 def test_text_to_a_paused_node_is_not_reported_as_failed(start_node, open_console):
     process, client = start_node("Base")
     page = open_console(client)
@@ -145,7 +190,7 @@ def test_typing_during_a_send_starts_a_new_text(start_node, open_console, is_req
     text.press_sequentially("Go to sector 1\n2 people wait")
     wait_until(lambda: page.wait_for_timeout(10) or routes)
     routes[0].abort() if is_request_lost else routes[0].continue_()
-    expect(page.locator("form.composer button")).to_be_enabled()
+    expect(text).to_have_attribute("placeholder", "Message")
     assert text.input_value() == "Go to sector 1\n" * is_request_lost + "2 people wait"
 
 

@@ -1,7 +1,8 @@
 """A text stays in the browser until the node has confirmed it."""
 
 import pytest
-from support.browser import click_link
+from playwright.sync_api import expect
+from support.browser import click_button, click_link
 from support.processes import wait_until
 
 pytestmark = pytest.mark.browser
@@ -19,3 +20,59 @@ def test_unconfirmed_text_survives_further_typing_and_a_closed_page(start_node, 
     page = context.new_page()
     page.goto(url)
     assert "Leave the gully" in page.get_by_label("Message", exact=True).input_value()
+
+
+def type_during_request(page, keys):
+    """Send "First", hold its request, and press `keys`. Return the text box and the held route."""
+    click_link(page, "Team 1")
+    text, routes = page.get_by_label("Message", exact=True), []
+    page.route("**/api/v1/outbox", lambda route: route.continue_() if routes else routes.append(route))
+    text.press_sequentially(f"First\n{keys}")
+    wait_until(lambda: page.wait_for_timeout(10) or routes)
+    return text, routes[0]
+
+
+def list_texts(client):
+    return [message["text"] for message in client.list_outbox()]
+
+
+def test_texts_that_are_entered_during_a_request_are_sent_in_order(start_node, open_console):
+    _, client = start_node("Base")
+    text, route = type_during_request(open_console(client), "Second\nThird\n")
+    assert text.input_value() == ""
+    route.continue_()
+    expect(text).to_have_attribute("placeholder", "Message")
+    assert list_texts(client) == ["First", "Second", "Third"]
+
+
+def test_text_does_not_wait_for_the_second_copy_of_the_previous_one(start_node, open_console):
+    _, client = start_node("Base")
+    page = open_console(client)
+    text, route = type_during_request(page, "Second\n")
+    assert text.input_value() == ""
+    response, status = route.fetch(), client.get_status()
+    status["incident_log"]["unreplicated_entry_count"] = 1
+    page.route("**/api/v1/status", lambda status_route: status_route.fulfill(json=status))
+    expect(text).to_have_attribute("placeholder", "Sending 1…")
+    assert list_texts(client) == ["First", "Second"]
+    route.fulfill(response=response)
+
+
+@pytest.mark.parametrize("keys", ["Second", "Second\n"], ids=["typed", "entered"])
+@pytest.mark.parametrize("fault", ["lost_request", "lost_response", "lost_response_and_reload", "reload"])
+def test_returned_text_is_sent_once_despite_further_typing(start_node, open_console, keys, fault):
+    _, client = start_node("Base")
+    page = open_console(client)
+    text, route = type_during_request(page, keys)
+    if fault != "lost_request":
+        route.fetch()
+    if "lost" in fault:
+        route.abort()
+        click_button(page, "Close")
+    if "reload" in fault:
+        page.reload()
+    expect(text).to_have_value("First\nSecond")
+    text.fill("First\nSecond, edited")
+    click_button(page, "Send")
+    expect(page.locator(".message", has_text="edited")).to_be_visible()
+    assert list_texts(client) == ["First", "Second, edited"]

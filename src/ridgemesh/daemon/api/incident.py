@@ -57,6 +57,8 @@ from ridgemesh.node.names import match_team, resolve_address
 
 _BATCH_GAP_S = 0.005  # Another request takes several turns of the event loop.
 
+_FRESH_FIX_AGE_MAX_S = 60
+
 
 class _TrackQuery(SinceQuery, total=False):
     limit: Annotated[int, Meta(ge=1, le=positions.TRACK_POINT_COUNT_MAX)]
@@ -219,8 +221,13 @@ class IncidentApi:
         position = (
             Position(context.identity.address, parse_location(values.pop("location")), fix_time_s)
             if "location" in values
-            else self.find_own_position()
+            else None
         )
+        # A console that was cut off sends its last fix, and the node may have got a newer one since.
+        if position is None or context.get_utc_s() - fix_time_s > _FRESH_FIX_AGE_MAX_S:
+            own_position = self.find_own_position()
+            if position is None or (own_position and own_position.fixed_at_s > fix_time_s):
+                position = own_position
         with self._mailbox.open_submission() as now_s:
             return self._format_alert(self._sos.send_alert(position, now_s, recipients=recipients, **values))
 

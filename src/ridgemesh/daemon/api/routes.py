@@ -24,6 +24,7 @@ from ridgemesh.daemon.api.validation import (
 )
 from ridgemesh.daemon.schema import API_PREFIX, KEEPALIVE_INTERVAL_S, OutboxRecord, SendRequest
 from ridgemesh.messaging.model import MessageStatus
+from ridgemesh.messaging.store.undelivered import list_undelivered_messages
 
 SUBSCRIPTION_COUNT_MAX = 16
 
@@ -54,6 +55,7 @@ class NodeApi:
         server.get(f"{API_PREFIX}/outbox")(self._list_outbox)
         server.post(f"{API_PREFIX}/outbox")(self._send_message)
         server.get(f"{API_PREFIX}/outbox/<message_id>")(self._get_outbox_message)
+        server.get(f"{API_PREFIX}/undelivered/<status>")(self._list_undelivered)
         server.get(f"{API_PREFIX}/events")(self._open_event_stream)
 
     def _get_mailbox(self) -> Mailbox:
@@ -82,6 +84,13 @@ class NodeApi:
             raise InputError(f"status is {name!r:.80}, expected one of {', '.join(MessageStatus)}")
         status = MessageStatus(name) if name else None
         messages = mailbox.store.list_outbox(status=status, **parameters)
+        return {"messages": list(map(mailbox.format_outbox_message, messages))}
+
+    async def _list_undelivered(self, request: Request, status: str) -> dict[str, Any]:
+        mailbox = self._get_mailbox()
+        if status not in (MessageStatus.PENDING, MessageStatus.FAILED):
+            raise InputError(f"status is {status!r:.80}, expected pending or failed")
+        messages = list_undelivered_messages(mailbox.store, MessageStatus(status))
         return {"messages": list(map(mailbox.format_outbox_message, messages))}
 
     async def _send_message(self, request: Request) -> OutboxRecord:

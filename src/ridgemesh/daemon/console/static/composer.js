@@ -1,6 +1,6 @@
 // The form below a conversation.
 
-import { createButton, createElement, createForm } from "./dom.js";
+import { createButton, createElement, createForm, showError } from "./dom.js";
 import { Draft } from "./drafts.js";
 
 const EXPIRY_OPTIONS_S = {
@@ -23,7 +23,6 @@ function submitOnEnter(event) {
 export function createComposer({ key, address, is_private: isPrivate }, handleSent) {
   const text = createElement("textarea", {
     rows: 1,
-    placeholder: "Message",
     "aria-label": "Message",
     keydown: submitOnEnter,
   });
@@ -33,7 +32,8 @@ export function createComposer({ key, address, is_private: isPrivate }, handleSe
   const expiry = createElement("select", { "aria-label": "Expiry" }, ...expiryOptions);
   expiry.value = EXPIRY_DEFAULT_S;
   const emergency = createElement("input", { type: "checkbox" });
-  const draft = new Draft(key, { text, expiry, emergency });
+  const showSendingCount = (count) => (text.placeholder = count ? `Sending ${count}…` : "Message");
+  const draft = new Draft(key, { text, expiry, emergency }, showSendingCount);
   const options = createElement(
     "div.toolbar.composer",
     {},
@@ -45,17 +45,18 @@ export function createComposer({ key, address, is_private: isPrivate }, handleSe
     const isChanged = emergency.checked || Number(expiry.value) !== EXPIRY_DEFAULT_S;
     options.hidden = !isRequested && !isChanged;
   };
-  const submitMessage = async () => {
+  const createBody = (values) => ({
+    to: address,
+    text: values.text,
+    expiry_s: Number(values.expiry),
+    is_emergency: values.emergency,
+    is_private: isPrivate,
+  });
+  /** It returns before the response, so that the form accepts the next text. */
+  const submitMessage = () => {
     if (!text.value.trim()) return;
-    const submission = draft.submitAndClear("/outbox", {
-      to: address,
-      text: text.value,
-      expiry_s: Number(expiry.value),
-      is_emergency: emergency.checked,
-      is_private: isPrivate,
-    });
-    await submission.finally(() => showOptions(false));
-    handleSent();
+    const submission = draft.submitAndClear("/outbox", createBody);
+    submission.finally(() => showOptions(false)).then(handleSent, showError);
   };
   const label = "Send a marker";
   const markerLink = createElement("a.button.add", {

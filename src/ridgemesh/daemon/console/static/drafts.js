@@ -2,11 +2,13 @@
 
 import { postJson } from "./api.js";
 import { createButton } from "./dom.js";
+import { RequestQueue } from "./request_queue.js";
 
 const newestDrafts = new Map(); // By storage key. A view that is opened again has new controls.
-const unconfirmedDrafts = new Map(); // By storage key: what this page has cleared and is still sending.
+const requestQueues = new Map(); // By storage key: what this page has cleared and is still sending.
 
 const getProperty = (control) => (control.type === "checkbox" ? "checked" : "value");
+const listUnconfirmedEntries = (saved) => [saved?.unconfirmed ?? []].flat(); // 0.3.0 stored one entry.
 export const generateKey = () => crypto.getRandomValues(new Uint32Array(4)).join("-");
 
 export function saveItem(storageKey, value) {
@@ -20,14 +22,18 @@ export function saveItem(storageKey, value) {
 /**
  * `controls` maps names to form controls, whose present values are the defaults.
  * The idempotency key is stored with the values and replaced at each edit, so only a retry reuses it.
+ * An entry is the `values` and the `submittedKey` of one text. `showSendingCount` gets the number of unconfirmed ones.
  */
 export class Draft {
   #storageKey;
   #controls;
   #defaults;
   #idempotencyKey;
+  #queue;
+  #showSendingCount;
+  #returnedEntries = []; // Unconfirmed texts that are in the `text` control again, unedited.
 
-  constructor(name, controls) {
+  constructor(name, controls, showSendingCount = () => {}) {
     this.#storageKey = `draft:${name}`;
     this.#controls = controls;
     this.#defaults = this.#readValues();
@@ -35,9 +41,16 @@ export class Draft {
     const saved = this.#loadDraft();
     this.#idempotencyKey = saved?.idempotencyKey ?? generateKey();
     this.#writeValues({ ...this.#defaults, ...saved?.values });
-    const abandoned = !unconfirmedDrafts.has(this.#storageKey) && saved?.unconfirmed;
-    if (abandoned && abandoned.submittedKey !== this.#idempotencyKey) this.#prependValues(abandoned.values);
-    for (const control of Object.values(controls)) control.addEventListener("input", () => this.#renewKey());
+    this.#returnedEntries = saved?.returnedEntries ?? [];
+    this.#queue = requestQueues.get(this.#storageKey) ?? new RequestQueue();
+    requestQueues.set(this.#storageKey, this.#queue);
+    this.#showSendingCount = () => showSendingCount(this.#queue.listEntries().length);
+    this.#showSendingCount();
+    const activeKeys = [this.#idempotencyKey, ...this.#queue.listEntries().map((entry) => entry.submittedKey)];
+    for (const entry of listUnconfirmedEntries(saved))
+      if (!activeKeys.includes(entry.submittedKey)) this.#restoreEntry(entry);
+    for (const control of Object.values(controls))
+      control.addEventListener("input", () => this.#handleEdit(control));
   }
 
   /** Post `body` with the idempotency key, and on success reset the draft. */
@@ -45,24 +58,16 @@ export class Draft {
     return this.postRequest(path, { ...body, idempotency_key: this.#idempotencyKey });
   }
 
-  /** Like `submit`, but free the controls at once for the next `text`. A failure puts this one back. */
-  async submitAndClear(path, body) {
-    const [values, submittedKey] = [this.#readValues(), this.#idempotencyKey];
-    unconfirmedDrafts.set(this.#storageKey, { values, submittedKey });
-    const request = this.submit(path, body);
+  /** Post `createBody(values)`, and free the controls at once for the next `text`. A failure puts this one back. */
+  submitAndClear(path, createBody) {
+    const postEntry = ({ values, submittedKey }) =>
+      postJson(path, { ...createBody(values), idempotency_key: submittedKey });
+    const requests = this.#splitText().map((entry) => this.#submitEntry(entry, postEntry));
+    this.#returnedEntries = [];
     this.#writeValues(this.#defaults);
-    try {
-      return await request;
-    } catch (error) {
-      const draft = newestDrafts.get(this.#storageKey);
-      if (draft.#idempotencyKey === submittedKey) draft.#writeValues(values);
-      else draft.#prependValues(values);
-      throw error;
-    } finally {
-      unconfirmedDrafts.delete(this.#storageKey);
-      const saved = this.#loadDraft();
-      if (saved) saveItem(this.#storageKey, { ...saved, unconfirmed: undefined });
-    }
+    this.#renewKey();
+    this.#showSendingCount();
+    return Promise.all(requests);
   }
 
   /** Post `body`. On success reset the draft, unless it was edited meanwhile, in any view or tab. */
@@ -90,10 +95,54 @@ export class Draft {
     });
   }
 
-  #prependValues(values) {
+  async #submitEntry(entry, postEntry) {
+    try {
+      await this.#queue.submitEntry(entry, postEntry);
+      const saved = this.#loadDraft();
+      const unconfirmed = listUnconfirmedEntries(saved).filter((other) => other.submittedKey !== entry.submittedKey);
+      if (saved) saveItem(this.#storageKey, { ...saved, unconfirmed });
+    } catch (error) {
+      newestDrafts.get(this.#storageKey).#restoreEntry(entry);
+      throw error;
+    } finally {
+      newestDrafts.get(this.#storageKey).#showSendingCount();
+    }
+  }
+
+  /** Return the `text` control as entries: the returned ones that it has as whole lines, and new ones for the rest. */
+  #splitText() {
+    const [values, entries] = [this.#readValues(), []];
+    const addText = (text) => {
+      const submittedKey = this.#idempotencyKey + (entries.length ? `:${entries.length}` : "");
+      if (text.trim()) entries.push({ values: { ...values, text }, submittedKey });
+    };
+    let remainder = `\n${values.text}\n`;
+    for (const entry of this.#returnedEntries) {
+      const index = remainder.indexOf(`\n${entry.values.text}\n`);
+      if (index < 0) continue;
+      addText(remainder.slice(1, index));
+      entries.push(entry);
+      remainder = remainder.slice(index + 1 + entry.values.text.length);
+    }
+    addText(remainder.slice(1, -1));
+    return entries;
+  }
+
+  /** Put `entry` back, below the texts that have already returned and above what was typed since. */
+  #restoreEntry(entry) {
+    const entries = this.#splitText();
+    entries.splice(entries.indexOf(this.#returnedEntries.at(-1)) + 1, 0, entry);
+    this.#returnedEntries.push(entry);
     const edits = Object.entries(this.#readValues()).filter(([name, value]) => value !== this.#defaults[name]);
-    const text = [values.text, this.#controls.text.value].filter(Boolean).join("\n");
-    this.#writeValues({ ...values, ...Object.fromEntries(edits), text });
+    const text = entries.map(({ values }) => values.text).join("\n");
+    this.#writeValues({ ...entry.values, ...Object.fromEntries(edits), text });
+    this.#renewKey();
+  }
+
+  /** A returned text becomes a new message if it or an option is edited. */
+  #handleEdit(control) {
+    const entries = control === this.#controls.text ? this.#splitText() : [];
+    this.#returnedEntries = this.#returnedEntries.filter((entry) => entries.includes(entry));
     this.#renewKey();
   }
 
@@ -110,7 +159,8 @@ export class Draft {
     saveItem(this.#storageKey, {
       values: this.#readValues(),
       idempotencyKey: this.#idempotencyKey,
-      unconfirmed: unconfirmedDrafts.get(this.#storageKey),
+      unconfirmed: this.#queue.listEntries(),
+      returnedEntries: this.#returnedEntries,
     });
   }
 

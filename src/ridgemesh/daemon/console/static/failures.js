@@ -6,7 +6,7 @@ import { isUnresolvedFailure } from "./delivery.js";
 const STORAGE_KEY = "listed-failures";
 
 export async function fetchFailures() {
-  return (await getJson("/outbox?status=failed&limit=200")).messages.filter(isUnresolvedFailure);
+  return (await getJson("/undelivered/failed")).messages.filter(isUnresolvedFailure);
 }
 
 /** The copies of one call-out or SOS count once. */

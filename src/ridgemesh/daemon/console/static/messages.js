@@ -122,7 +122,7 @@ function createUndeliveredList(state) {
   return {
     elements: [createDetailToolbar("#messages", "Not delivered"), list],
     async refreshView() {
-      const pending = (await getJson("/outbox?status=pending")).messages;
+      const pending = (await getJson("/undelivered/pending")).messages;
       const messages = [...pending, ...state.failures].sort((left, right) => right.row_id - left.row_id);
       const createRow = (message) =>
         createMessage(message, `To ${formatName(message)}${message.is_private ? " (private)" : ""}`);

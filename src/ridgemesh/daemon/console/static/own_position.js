@@ -1,14 +1,15 @@
-// This device's position: the node's fix if it is fresh, and otherwise a fresh one from the browser.
+// This device's position: the node's fix if it is fresh, and otherwise the newer of it and the browser's.
 
 import { requestRefresh } from "./api.js";
-import { getAgeS } from "./format.js";
+import { getAgeS, getNodeTimeS } from "./format.js";
 
 const FRESH_FIX_AGE_MAX_S = 60;
 const BROWSER_ACCURACY_MAX_M = 500;
 
+let browserFix = null; // Outlives a view, because the browser may get no further fix.
+
 export class OwnPosition {
-  nodePosition = null;
-  #browserFix = null;
+  nodePosition = null; // Null until `updatePosition`, and then undefined if the node has none.
   #watchId = null;
 
   /** `positions` is the list that the API returns. The browser is asked only if `shouldWatch`. */
@@ -17,7 +18,7 @@ export class OwnPosition {
     if (!shouldWatch || this.getNodeLocation()) return;
     const saveFix = (fix) => {
       // A fix derived from the network address can be many kilometers off.
-      if (fix.coords.accuracy <= BROWSER_ACCURACY_MAX_M) this.#browserFix = fix;
+      if (fix.coords.accuracy <= BROWSER_ACCURACY_MAX_M) browserFix = fix;
       requestRefresh();
     };
     this.#watchId ??= navigator.geolocation?.watchPosition(saveFix, null, { enableHighAccuracy: true });
@@ -35,10 +36,19 @@ export class OwnPosition {
 
   /** Return the browser's location if it is fresh and the node's is not, or null. */
   getBrowserLocation() {
-    const fix = this.#browserFix;
-    if (this.getNodeLocation() || !fix || Date.now() - fix.timestamp > FRESH_FIX_AGE_MAX_S * 1000)
-      return null;
+    const position = this.getBrowserPosition();
+    return position && getAgeS(position.fixed_at_s) <= FRESH_FIX_AGE_MAX_S ? position.location : null;
+  }
+
+  /** Return the browser's `location` and `fixed_at_s`, or null if the node's fix is fresh or may be newer. */
+  getBrowserPosition() {
+    const fix = browserFix;
+    if (this.getNodeLocation() || !fix) return null;
+    const ageS = Math.max(0, Date.now() - fix.timestamp) / 1000;
+    if (this.nodePosition === null && ageS > FRESH_FIX_AGE_MAX_S) return null;
+    if (this.nodePosition && ageS > getAgeS(this.nodePosition.fixed_at_s)) return null;
     const { latitude, longitude, altitude, accuracy } = fix.coords;
-    return { lat: latitude, lon: longitude, altitude_m: altitude ?? 0, accuracy_m: accuracy };
+    const location = { lat: latitude, lon: longitude, altitude_m: altitude ?? 0, accuracy_m: accuracy };
+    return { location, fixed_at_s: Math.max(1, getNodeTimeS() - ageS) };
   }
 }

@@ -12,7 +12,7 @@ import { formatCoordinates } from "./coordinates.js";
 import { createDeliveryRow } from "./delivery.js";
 import { createAge, createButton, createChip, createElement, createLine, renderList } from "./dom.js";
 import { Draft } from "./drafts.js";
-import { formatName, formatTime, getAgeS, getNodeTimeS } from "./format.js";
+import { formatName, formatTime, getAgeS } from "./format.js";
 import { OwnPosition } from "./own_position.js";
 import { getLastAlert, listUnsavedAlerts, submitAlert } from "./sos_queue.js";
 
@@ -83,10 +83,11 @@ export function createView(selection, state) {
   const ownPosition = new OwnPosition();
 
   function describePosition() {
-    const [browserLocation, nodePosition] = [ownPosition.getBrowserLocation(), ownPosition.nodePosition];
-    if (browserLocation) return [`Position: ${formatCoordinates(browserLocation)}, from this browser`];
-    if (!nodePosition) return ["No position is known. Describe where you are."];
-    return [`Position: ${formatCoordinates(nodePosition.location)}, `, createAge(nodePosition.fixed_at_s)];
+    const browserPosition = ownPosition.getBrowserPosition();
+    const fix = browserPosition ?? ownPosition.nodePosition;
+    if (!fix) return ["No position is known. Describe where you are."];
+    const source = browserPosition ? "from this browser, " : "";
+    return [`Position: ${formatCoordinates(fix.location)}, ${source}`, createAge(fix.fixed_at_s)];
   }
 
   function isRepeatedTap() {
@@ -104,8 +105,8 @@ export function createView(selection, state) {
       hint.textContent = "Your SOS is already active. To send another now, add a text.";
       return;
     }
-    const location = ownPosition.getBrowserLocation(); // An SOS never waits for a fix.
-    const submission = submitAlert({ text: text.value, location, fix_time_s: location && getNodeTimeS() });
+    const fix = ownPosition.getBrowserPosition(); // An SOS never waits for a fix.
+    const submission = submitAlert({ text: text.value, location: fix?.location, fix_time_s: fix?.fixed_at_s });
     draft.reset();
     hint.textContent = DEFAULT_HINT;
     await submission;

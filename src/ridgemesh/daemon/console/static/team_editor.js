@@ -24,22 +24,27 @@ export function createTeamEditor(team, state) {
   const initialAddresses = listAddresses(handhelds, team);
   const name = createElement("input", { required: "", placeholder: "Team name", "aria-label": "Team name" });
   const text = createElement("textarea", { rows: 3, placeholder: "Assignment", "aria-label": "Assignment" });
-  const addresses = createElement("input", { type: "hidden", value: initialAddresses.join(" ") });
+  // Maps an address to its checkbox's state, only if edited. Members can move while `assigned_at_s` is unchanged.
+  const memberEdits = createElement("input", { type: "hidden", value: "{}" });
   Object.assign(name, { value: team?.name ?? "", readOnly: Boolean(team) });
   text.value = team?.assignment ?? "";
   const initialAssignment = text.value; // The control normalizes line breaks.
   // A draft belongs to one version of the team, so that it never reverts another coordinator's change.
-  const draft = new Draft(`team:${team?.name}:${team?.assigned_at_s}`, { name, text, addresses });
-  const listSelected = () => addresses.value.split(" ").filter(Boolean);
+  const draft = new Draft(`team:${team?.name}:${team?.assigned_at_s}`, { name, text, memberEdits });
+  const listSelected = () => {
+    const edits = JSON.parse(memberEdits.value);
+    return [...new Set([...initialAddresses, ...Object.keys(edits)])].filter((address) => edits[address] ?? true);
+  };
   const firstAddresses = new Set(listSelected());
   const heading = createElement("h2");
   const list = createElement("div", { "data-empty": "No call sign matches." });
 
   function createMemberRow({ address, call_sign: callSign, team: presentTeam }) {
     const toggleMember = (event) => {
-      const others = listSelected().filter((other) => other !== address);
-      addresses.value = (event.currentTarget.checked ? [...others, address] : others).join(" ");
-      addresses.dispatchEvent(new Event("input"));
+      const edits = { ...JSON.parse(memberEdits.value), [address]: event.currentTarget.checked };
+      if (edits[address] === initialAddresses.includes(address)) delete edits[address];
+      memberEdits.value = JSON.stringify(edits);
+      memberEdits.dispatchEvent(new Event("input"));
       renderMembers();
     };
     const checkbox = createElement("input", { type: "checkbox", change: toggleMember });

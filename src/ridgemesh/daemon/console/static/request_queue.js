@@ -1,0 +1,37 @@
+// Starts requests one after another, so that the node saves texts in the order in which they were entered.
+
+import { isAwaitingReplica, waitForDelay } from "./api.js";
+
+const OPEN_REQUEST_COUNT_MAX = 3; // A browser opens only 6 connections to the node.
+const STATUS_INTERVAL_MS = 500;
+
+/** A coordinator that waits for a second copy has saved the previous text, so the next need not wait too. */
+async function waitForRequests(requests) {
+  const previous = requests.at(-1);
+  if (!previous) return;
+  await previous.start;
+  await requests.at(-OPEN_REQUEST_COUNT_MAX)?.response;
+  const completion = previous.response.then(() => true);
+  for (;;) if (await Promise.race([completion, waitForDelay(STATUS_INTERVAL_MS).then(isAwaitingReplica)])) return;
+}
+
+export class RequestQueue {
+  #requests = [];
+
+  /** Return the `entry` of each request that has not ended. */
+  listEntries() {
+    return this.#requests.map(({ entry }) => entry);
+  }
+
+  /** Return the result of `postEntry(entry)`. If an earlier request fails before that call, throw its error. */
+  async submitEntry(entry, postEntry) {
+    const start = waitForRequests(this.#requests);
+    const request = { entry, start, response: start.then(() => postEntry(entry)) };
+    this.#requests = [...this.#requests, request];
+    try {
+      return await request.response;
+    } finally {
+      this.#requests = this.#requests.filter((other) => other !== request);
+    }
+  }
+}
