@@ -6,8 +6,8 @@
 
 **Cause.** The composer emptied its box at once, but disabled its button until the response, which waits for a second copy.
 
-**Fix.** The composer queues each text, stores it in the browser until it is confirmed, and shows "Sending N…" in the empty box. A request starts once the previous one has succeeded, or the node reports that it waits for a second copy. Starting all at once could reorder texts and use all 6 connections of the browser, so at most 3 are open. If one fails, the texts that wait behind it return to the box too.
+**Fix.** The composer queues each text, stores it in the browser until it is confirmed, and shows "Sending N…" in the empty box. A request starts once the previous one has succeeded, or its text is the recipient's newest in the outbox. A first version used `unreplicated_entry_count` instead, but that stays above 0 at a coordinator with no peer. Starting all at once could reorder texts and use all 6 connections of the browser, so at most 3 are open. If one fails, the texts that wait behind it return to the box too.
 
-**Cost.** A waiting text polls the status twice a second. The status does not say which entry lacks its second copy, so a text can overtake a request that the network has stalled while another entry waits.
+**Cost.** A waiting text polls the outbox twice a second. It can overtake a stalled request whose text equals the one sent before it.
 
 **Tests.** `test_texts_that_are_entered_during_a_request_are_sent_in_order` and `test_text_does_not_wait_for_the_second_copy_of_the_previous_one` in `tests/console/test_unconfirmed_text.py`.

@@ -38,8 +38,11 @@ def list_texts(client):
 
 def test_texts_that_are_entered_during_a_request_are_sent_in_order(start_node, open_console):
     _, client = start_node("Base")
-    text, route = type_during_request(open_console(client), "Second\nThird\n")
+    page = open_console(client)
+    text, route = type_during_request(page, "Second\nThird\n")
     assert text.input_value() == ""
+    for _ in range(2):
+        page.wait_for_event("requestfinished", lambda request: "/outbox?" in request.url)
     route.continue_()
     expect(text).to_have_attribute("placeholder", "Message")
     assert list_texts(client) == ["First", "Second", "Third"]
@@ -50,9 +53,7 @@ def test_text_does_not_wait_for_the_second_copy_of_the_previous_one(start_node, 
     page = open_console(client)
     text, route = type_during_request(page, "Second\n")
     assert text.input_value() == ""
-    response, status = route.fetch(), client.get_status()
-    status["incident_log"]["unreplicated_entry_count"] = 1
-    page.route("**/api/v1/status", lambda status_route: status_route.fulfill(json=status))
+    response = route.fetch()
     expect(text).to_have_attribute("placeholder", "Sending 1…")
     assert list_texts(client) == ["First", "Second"]
     route.fulfill(response=response)
@@ -63,6 +64,7 @@ def test_text_does_not_wait_for_the_second_copy_of_the_previous_one(start_node, 
 def test_returned_text_is_sent_once_despite_further_typing(start_node, open_console, keys, fault):
     _, client = start_node("Base")
     page = open_console(client)
+    page.route("**/api/v1/outbox?*", lambda route: route.abort())  # The page cannot learn the outcome.
     text, route = type_during_request(page, keys)
     if fault != "lost_request":
         route.fetch()

@@ -33,18 +33,14 @@ export async function getJson(path) {
   return (await sendRequest(path)).json();
 }
 
-export async function isAwaitingReplica() {
-  const status = await getJson("/status").catch(() => ({}));
-  return Boolean(status.incident_log?.unreplicated_entry_count);
-}
-
 /** The timeout restarts while a coordinator reports that it waits for a peer to save a second copy. */
 export async function postJson(path, body = {}) {
   const controller = new AbortController();
   const startTimer = () => setTimeout(() => controller.abort(), REQUEST_TIMEOUT_MS);
   let abortTimer = startTimer();
   const statusTimer = setInterval(async () => {
-    if (!(await isAwaitingReplica())) return;
+    const status = await getJson("/status").catch(() => ({}));
+    if (!status.incident_log?.unreplicated_entry_count) return;
     clearTimeout(abortTimer);
     abortTimer = startTimer();
   }, REQUEST_TIMEOUT_MS / 2);

@@ -1,6 +1,6 @@
 // Unsent form input. It survives a change of view, a reload and a closed page, and is sent at most once.
 
-import { postJson } from "./api.js";
+import { getJson, postJson } from "./api.js";
 import { createButton } from "./dom.js";
 import { RequestQueue } from "./request_queue.js";
 
@@ -62,7 +62,11 @@ export class Draft {
   submitAndClear(path, createBody) {
     const postEntry = ({ values, submittedKey }) =>
       postJson(path, { ...createBody(values), idempotency_key: submittedKey });
-    const requests = this.#splitText().map((entry) => this.#submitEntry(entry, postEntry));
+    const isEntrySaved = async ({ values }) => {
+      const { messages } = await getJson(`${path}?limit=10`).catch(() => ({}));
+      return messages?.find(({ recipient }) => recipient === createBody(values).to)?.text === values.text;
+    };
+    const requests = this.#splitText().map((entry) => this.#submitEntry(entry, { postEntry, isEntrySaved }));
     this.#returnedEntries = [];
     this.#writeValues(this.#defaults);
     this.#renewKey();
@@ -95,9 +99,9 @@ export class Draft {
     });
   }
 
-  async #submitEntry(entry, postEntry) {
+  async #submitEntry(entry, callbacks) {
     try {
-      await this.#queue.submitEntry(entry, postEntry);
+      await this.#queue.submitEntry(entry, callbacks);
       const saved = this.#loadDraft();
       const unconfirmed = listUnconfirmedEntries(saved).filter((other) => other.submittedKey !== entry.submittedKey);
       if (saved) saveItem(this.#storageKey, { ...saved, unconfirmed });

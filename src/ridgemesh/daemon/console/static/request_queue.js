@@ -1,18 +1,18 @@
 // Starts requests one after another, so that the node saves texts in the order in which they were entered.
 
-import { isAwaitingReplica, waitForDelay } from "./api.js";
+import { waitForDelay } from "./api.js";
 
 const OPEN_REQUEST_COUNT_MAX = 3; // A browser opens only 6 connections to the node.
-const STATUS_INTERVAL_MS = 500;
+const POLL_INTERVAL_MS = 500;
 
-/** A coordinator that waits for a second copy has saved the previous text, so the next need not wait too. */
+/** Wait until the node has saved the last of `requests`. A coordinator responds later, after a second copy. */
 async function waitForRequests(requests) {
   const previous = requests.at(-1);
   if (!previous) return;
   await previous.start;
   await requests.at(-OPEN_REQUEST_COUNT_MAX)?.response;
   const completion = previous.response.then(() => true);
-  for (;;) if (await Promise.race([completion, waitForDelay(STATUS_INTERVAL_MS).then(isAwaitingReplica)])) return;
+  for (;;) if (await Promise.race([completion, waitForDelay(POLL_INTERVAL_MS).then(previous.isSaved)])) return;
 }
 
 export class RequestQueue {
@@ -24,9 +24,9 @@ export class RequestQueue {
   }
 
   /** Return the result of `postEntry(entry)`. If an earlier request fails before that call, throw its error. */
-  async submitEntry(entry, postEntry) {
+  async submitEntry(entry, { postEntry, isEntrySaved }) {
     const start = waitForRequests(this.#requests);
-    const request = { entry, start, response: start.then(() => postEntry(entry)) };
+    const request = { entry, start, response: start.then(() => postEntry(entry)), isSaved: () => isEntrySaved(entry) };
     this.#requests = [...this.#requests, request];
     try {
       return await request.response;
