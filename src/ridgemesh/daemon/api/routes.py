@@ -24,7 +24,6 @@ from ridgemesh.daemon.api.validation import (
 )
 from ridgemesh.daemon.schema import API_PREFIX, KEEPALIVE_INTERVAL_S, OutboxRecord, SendRequest
 from ridgemesh.messaging.model import MessageStatus
-from ridgemesh.messaging.store.undelivered import list_undelivered_messages
 
 SUBSCRIPTION_COUNT_MAX = 16
 
@@ -87,6 +86,8 @@ class NodeApi:
         return {"messages": list(map(mailbox.format_outbox_message, messages))}
 
     async def _list_undelivered(self, request: Request, status: str) -> dict[str, Any]:
+        from ridgemesh.messaging.store.undelivered import list_undelivered_messages  # It loads sqlite3.
+
         mailbox = self._get_mailbox()
         if status not in (MessageStatus.PENDING, MessageStatus.FAILED):
             raise InputError(f"status is {status!r:.80}, expected pending or failed")
