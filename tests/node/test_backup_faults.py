@@ -14,6 +14,7 @@ from support.processes import provision_member, start_command, wait_until
 
 from ridgemesh.daemon.client import NodeClient
 from ridgemesh.messaging.model import CALLOUT_PREFIX_BYTES, Answer, InboxMessage
+from ridgemesh.messaging.store.checkpoints import ClockCheckpoint, read_checkpoint, write_checkpoint
 from ridgemesh.messaging.store.database import open_database
 from ridgemesh.messaging.store.messages import MessageStore
 from ridgemesh.node.files import write_private_file
@@ -94,3 +95,13 @@ def test_file_that_root_replaces_keeps_its_owner(base, monkeypatch):
     monkeypatch.setattr(os, "fchown", lambda descriptor, *owner: owners.append(owner))
     write_private_file(base / "district.key", b"")
     assert owners == [(status.st_uid, status.st_gid)]
+
+
+def test_merge_of_a_newer_backup_keeps_its_clock_checkpoint(base):
+    checkpoint = ClockCheckpoint("boot", 0, 1, 600)
+    with closing(open_database(Path("copy", DATABASE_NAME))) as database:
+        add_message(database, 200, "Subject found")
+        write_checkpoint(MessageStore(database), checkpoint)
+    run_line("restore copy base")
+    with closing(open_database(base / DATABASE_NAME)) as database:
+        assert read_checkpoint(MessageStore(database)) == checkpoint

@@ -216,7 +216,10 @@ class Salvager:
                 self._store.execute_statement(f"UPDATE {table} SET {assignments}", shift_s)
         self._last_times_s = max((steady_s, utc_s), (other_steady_s, other_utc_s))
         # On the same boot, an older checkpoint would add the uptime since then to the age of newer rows.
-        self._checkpoint = source.checkpoint if min(intervals_s) > -_CLOCK_SHIFT_MIN_S else None
+        if min(intervals_s) > -_CLOCK_SHIFT_MIN_S:
+            self._checkpoint = source.checkpoint
+        elif abs(shift_s) >= _CLOCK_SHIFT_MIN_S:
+            self._checkpoint = None
 
     def _restore_clock(self) -> tuple[float, ...]:
         """Return the last known steady time and its Unix time."""
