@@ -7,7 +7,7 @@ from urllib.request import ProxyHandler, Request, build_opener
 
 import pytest
 from support.api import invoke_command, send_request
-from support.processes import provision_member, run_command, start_command, wait_until
+from support.processes import provision_member, reserve_port, run_command, start_command, wait_until
 
 from ridgemesh.daemon.client import NodeClient
 
@@ -38,11 +38,13 @@ def test_restarted_node_keeps_its_port_unless_that_is_taken(provision_directory,
         process.wait()
         return port_and_inode
 
-    # The same inode shows that a restart allocates no disk space for the file.
-    ((port, _),) = set(map(run_once, ["kill", "terminate", "terminate"]))
-    assert not (directory / "api.port").exists()
-    with socket.create_server(("127.0.0.1", port)):
-        assert run_once("kill")[0] != port
+    port, inode = run_once("kill")
+    with reserve_port(port):  # Otherwise another process can get the port while the node starts.
+        # The same inode shows that a restart allocates no disk space for the file.
+        assert [run_once("terminate"), run_once("terminate")] == [(port, inode)] * 2
+        assert not (directory / "api.port").exists()
+        with socket.create_server(("127.0.0.1", port)):
+            assert run_once("kill")[0] != port
 
 
 @pytest.mark.parametrize("mode", [0o644, 0o640])

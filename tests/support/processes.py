@@ -74,11 +74,11 @@ def bind_socket():
 
 
 @contextmanager
-def reserve_port():
+def reserve_port(port=0):
     """Yield a loopback port that a server can bind with `SO_REUSEADDR` but the kernel gives to no other."""
     with socket.socket() as reservation:
         reservation.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
-        reservation.bind(("127.0.0.1", 0))
+        reservation.bind(("127.0.0.1", port))
         yield reservation.getsockname()[1]
 
 
