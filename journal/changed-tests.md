@@ -45,3 +45,29 @@ The old tests were right for the old product. The new ones bind the new value as
 | `gateway/test_paths.py`, `incident/test_replication.py`, `messaging/store/test_deferred_check.py`, `radio/test_link_layer.py` | They follow an internal interface. |
 | `upgrade/test_release_directories.py`, `messaging/test_order_recovery.py`, `incident/test_shared_views.py` | They have more cases. |
 | `support/gateway_rig.py`, `support/hubs.py`, `support/inboxes.py`, `testbed/sim/authority.py` | They have new parameters or follow an internal interface. |
+
+## Changes after 5c3f3af
+
+A model that wrote none of these changes read the diff of the tests, the testbed and the documents.
+
+| Test | Verdict |
+| --- | --- |
+| `messaging/delivery/test_absent_recipients.py` | Not as strict: an expected failure without a gateway became a test with one. The old case still fails, also in the simulator, so the reviewer restored it as `group_message_without_an_uplink`. |
+| `daemon/test_feed_failures.py`, TAK | Not as strict: the case of 1,500 s passed, and is now part of an expected failure. A feed without input raises an ended SOS after 1 minute instead of 29. That is the cost of repeating live events every minute again. |
+| The checker's `backbone_down` | Not as strict, by reading and not by a run. An unanswered probe is sound evidence, but `monitor_hub` also excuses a gateway that has failed over and only probes the frozen hub. It affects only process runs with several external hubs. |
+| `incident/test_second_copy.py` | A removed test required the bug, a success without a second copy. The new one bounds the response at 60 s with the peer off. |
+| `daemon/test_feed_failures.py`, CalTopo | The server's stand-in now has a `Date` header. The old assertion remains, with three more cases. |
+| `daemon/test_uplink.py`, `backbone/test_stock_cluster.py`, `messaging/test_order_recovery.py` | Stricter |
+| `daemon/test_api_access.py`, three waits in `console/`, `messaging/store/test_row_damage.py`, `testbed/test_planted_faults.py` | As strict. They reserve a port, wait for the placeholder, or follow an internal interface. |
+
+Every other test that lost its expected failure keeps its assertion. The ten new expected failures are strict, and with `--runxfail` each fails on the bug's assertion.
+
+These statements in the documents became weaker:
+
+| Weaker than | Statement |
+| --- | --- |
+| f8f1a7b and 5c3f3af | "Overload is no exception" now covers only members' replies. `whole_radio_queue` shows the open bug. |
+| Both | A membership request returns once the update is applied, even if it is not stored. |
+| Both | A revoked author's order fails within seconds instead of at once. An expired one can stay pending for 42 s after a start, or 10 minutes with an unverifiable proof. |
+| Both, in wording only | SOS repetitions and outsiders' first proofs now state the exceptions that other pages already had. |
+| 5c3f3af | A gateway with failed flash refuses emergencies to outsiders. A response has no limit of 12 s. Roster chunks get 40% of a duty cycle instead of half. |

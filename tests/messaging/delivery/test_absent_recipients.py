@@ -168,3 +168,14 @@ def test_handheld_s_unicast_group_message_soon_reaches_a_member_that_it_never_he
         simulation.crash_node(sender)
         simulation.restart_node(sender)
     simulation.wait_until(lambda: all(member.list_inbox_contents() for member in members), timeout_s=300)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a presence query needs an uplink")
+def test_group_message_without_an_uplink_soon_reaches_a_member_that_it_never_heard():
+    network = create_network(1, absent_count=130)
+    members = network.endpoints[2::30]
+    for member in members:
+        member.is_online = True
+    submit_backlog(network.endpoints[1], "group")
+    network.advance_time(300)
+    assert all(member.list_event_contents("shown") for member in members)
