@@ -38,7 +38,8 @@ keys in advance, in 2 bytes.
 Release 0.3.0 therefore omitted the time without power, and an author whose clock had stopped kept its keys. Both left a countermand from a slower clock below its order.
 
 Both ends now take that time from the mesh clock ([5.7](bug-5-7-time-without-power.md)). If the timebase has changed, the recipient asks the key's author for its time. That costs one round trip,
-or two of the sender's timeouts before the proof if the author is away. On real processes, with a skew of 90 s, 0.3.0 marked the countermand as late and this version did not.
+or 30 s if the author is away. The first version waited for two of the sender's retries instead, which the tester of messages, a model, found.
+The proof of a broadcast waits for its repair in that case. On real processes, with a skew of 90 s, 0.3.0 marked the countermand as late and this version did not.
 The tests are `test_countermand_of_the_next_shift_is_newest_after_a_reboot` and `test_countermand_from_a_slower_clock_is_newest_at_a_recipient_that_was_off`, both simulated.
 
 **Still open.** If no timebase survived and the first author is away, two histories give the same readings on every remaining clock: that author was fast and the recipient was off,

@@ -82,6 +82,21 @@ def test_countermand_from_a_slower_clock_is_newest_at_a_recipient_that_was_off(s
     assert [message.content for message in messages] == ["Enter", "Do NOT enter"]
 
 
+def test_absent_author_delays_the_proof_of_a_countermand_by_no_retry_timeout():
+    network = MemberNetwork(3, overrides={index: {"role": Role.COORDINATOR} for index in (1, 2)})
+    handheld, base, post = network.endpoints
+    base.clock_error_s, post.get_retry_timeout_s = 900, lambda destination: 180
+    handheld.reboot_host()
+    base.send_message(handheld, "Enter")
+    network.advance_time(60)
+    base.is_online = False
+    countermand = post.send_message(handheld, "Do NOT enter")
+    network.now_s += 1200
+    handheld.reboot_host()
+    network.advance_time(45)
+    assert post.get_message_status(countermand) == "delivered"
+
+
 @pytest.mark.parametrize("lost_time_s", [0, 600])
 def test_overtaken_order_stays_older_if_its_author_s_clock_stopped_without_power(lost_time_s):
     network = MemberNetwork(3, overrides={index: {"role": Role.COORDINATOR} for index in (1, 2)})

@@ -271,6 +271,7 @@ class Messenger:
             self.broadcasts.timer_s,
             self.fanout.timer_s,
             self._presence.timer_s,
+            self._receiver.timer_s,
             self._checkpoint_timer_s,
             self._replies.timer_s,
         )
@@ -314,6 +315,10 @@ class Messenger:
     def _handle_delivery_timers(self, now_s: float) -> None:
         for proof in self.broadcasts.handle_timer(now_s):
             self._replies.send_reply(proof, now_s)
+        if now_s >= self._receiver.timer_s:
+            with self._count_errors():
+                for reply in self._receiver.take_deferred_replies(now_s):
+                    self._replies.send_reply(reply, now_s)
         self.fanout.handle_timer(now_s)
         self._outsiders.handle_timer(now_s)
         self._outbox.handle_timer(now_s)

@@ -10,14 +10,14 @@ from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.delivery.records import SEQUENCE_COUNT
 from ridgemesh.messaging.store.inbox_order import NewestKey, list_conflicting_keys
 
-_QUERY_COUNT_MAX = 2  # For each author. An unanswered query delays one proof until its sender's retry.
+QUERY_TIMEOUT_S = 30.0  # Each author is asked once, and an absent one delays a proof by this much.
 
 
 class KeyAges:
     def __init__(self, context: MessagingContext) -> None:
         self._context = context
         self._author_offsets_s: dict[bytes, float] = {}  # Each author's Unix time minus the steady time.
-        self._query_counts: dict[bytes, int] = {}
+        self._queried_authors: set[bytes] = set()
 
     def estimate_age_s(self, newest: NewestKey) -> float:
         clock, times_s = self._context.clock, (newest.received_at_s, newest.clock_offset_s)
@@ -38,19 +38,19 @@ class KeyAges:
             wall_age_s = context.clock.estimate_age_s(newest.received_at_s, newest.clock_offset_s)
             if (
                 newest.author
-                and self._query_counts.get(newest.author, 0) < _QUERY_COUNT_MAX
+                and newest.author not in self._queried_authors
                 and self._measure_downtime_s(newest) is None
                 and wall_age_s > self.estimate_age_s(newest) + CLOCK_STEP_MIN_S
             ):
                 return context.find_member(newest.author)
         return None
 
-    def record_query(self, author: bytes) -> None:
-        self._query_counts[author] = self._query_counts.get(author, 0) + 1
+    def end_query(self, author: bytes) -> None:
+        self._queried_authors.add(author)
 
     def record_author_time(self, author: bytes, utc_s: float) -> None:
         self._author_offsets_s[author] = utc_s - self._context.clock.get_steady_s()
-        self._query_counts[author] = _QUERY_COUNT_MAX
+        self.end_query(author)
 
     def _measure_downtime_s(self, newest: NewestKey) -> float | None:
         """A coordinator's row can be from a peer's log, and its time then belongs to no boot of this host."""

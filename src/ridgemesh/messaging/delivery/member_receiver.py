@@ -1,5 +1,6 @@
 """The receiving end of members' envelopes: decryption, reassembly, and the proof or status in reply."""
 
+import math
 from collections.abc import Callable, Iterator
 from functools import partial
 from typing import NamedTuple
@@ -16,7 +17,7 @@ from ridgemesh.messaging.delivery.aggregate_proofs import ProofSigner
 from ridgemesh.messaging.delivery.command_keys import CommandKeys
 from ridgemesh.messaging.delivery.fragments import ReassemblyTable
 from ridgemesh.messaging.delivery.inbox import accept_record
-from ridgemesh.messaging.delivery.key_ages import KeyAges
+from ridgemesh.messaging.delivery.key_ages import QUERY_TIMEOUT_S, KeyAges
 from ridgemesh.messaging.delivery.order_recovery import create_order_status, save_order_keys
 from ridgemesh.messaging.delivery.outbox import Outbox
 from ridgemesh.messaging.delivery.records import (
@@ -77,8 +78,17 @@ class MemberReceiver:
         self._reassemblies = ReassemblyTable(context.profile.reassembly_count_max)
         self._proof_signer = ProofSigner(context)
         self._key_ages = KeyAges(context)
-        # By coordinator: the reception and message id whose order status awaits that coordinator's time.
+        # By message id: each reception whose order status awaits a coordinator's time, and that coordinator.
         self._deferred_receptions: dict[bytes, tuple[_Reception, bytes]] = {}
+        self.timer_s = math.inf
+
+    def take_deferred_replies(self, now_s: float) -> list[Packet]:
+        """Return the deferred order statuses. Call it at `timer_s`. May raise `StorageError`."""
+        receptions, self._deferred_receptions, self.timer_s = self._deferred_receptions, {}, math.inf
+        for _, author in receptions.values():
+            self._key_ages.end_query(author)
+        replies = [self._confirm_order(reception, key, now_s) for key, (reception, _) in receptions.items()]
+        return list(filter(None, replies))
 
     def receive_envelope(self, packet: Packet, now_s: float) -> ReceiveResult:
         """Handle a MESSAGE packet. May raise `MalformedPacketError` or `StorageError`."""
@@ -156,7 +166,7 @@ class MemberReceiver:
                 message_id, is_new = self._save_message(reception, record, b"", now_s)
                 is_routine = not (record.is_emergency or record.variant)
                 allows_bls = is_new or (is_routine and reception.label is Label.PROMPT)
-                return self._confirm_order(reception, message_id) or self._create_proof_packet(
+                return self._confirm_order(reception, message_id, now_s) or self._create_proof_packet(
                     reception, message_id, allows_bls, record.variant, record.is_emergency
                 )
             case QueryRecord() if record.id_prefix == CLOCK_QUERY_PREFIX:
@@ -166,9 +176,9 @@ class MemberReceiver:
                 return self._receive_fragment_or_query(reception, record, now_s)
             case FragmentStatusRecord() if record.id_prefix == CLOCK_QUERY_PREFIX:
                 author = reception.sender.address
-                if deferred := self._deferred_receptions.pop(author, None):
+                if any(author == queried for _, queried in self._deferred_receptions.values()):
                     self._key_ages.record_author_time(author, min(record.received_mask, CREATED_AT_S_MAX))
-                    return self._confirm_order(*deferred)
+                    self.timer_s = now_s
             case FragmentStatusRecord():  # Release 0.2.0 answers an order status in this way.
                 is_coordinator = reception.sender.role is Role.COORDINATOR
                 if saved_id := self._find_saved_id(reception, record.id_prefix, is_coordinator):
@@ -197,7 +207,7 @@ class MemberReceiver:
         if not requests_reply:
             return None
         if message_id:
-            return self._confirm_order(reception, message_id) or self._create_proof_packet(
+            return self._confirm_order(reception, message_id, now_s) or self._create_proof_packet(
                 reception, message_id, is_new, record.round_number, packet.is_emergency
             )
         reassembly = self._reassemblies.get_reassembly(sender.short_address, record.id_prefix)
@@ -238,7 +248,7 @@ class MemberReceiver:
             self._handle_notice(record.content, now_s)
         return message_id, is_new
 
-    def _confirm_order(self, reception: _Reception, message_id: bytes) -> Packet | None:
+    def _confirm_order(self, reception: _Reception, message_id: bytes, now_s: float) -> Packet | None:
         """Apply the sender's final order keys, or return the request for them if they are needed."""
         context, record, packet = self._context, reception.record, reception.packet
         if reception.order_keys:
@@ -251,8 +261,8 @@ class MemberReceiver:
             return None
         status = create_order_status(context, message_id, self._key_ages)
         if status and (author := self._key_ages.find_author_to_query(message_id)):
-            self._key_ages.record_query(author.address)
-            self._deferred_receptions[author.address] = reception, message_id
+            self._deferred_receptions[message_id] = reception, author.address
+            self.timer_s = min(self.timer_s, now_s + QUERY_TIMEOUT_S)
             query = QueryRecord(CLOCK_QUERY_PREFIX, context.random.randrange(ROUND_COUNT))
             return create_record_packet(context, author, query, packet.is_emergency)
         return status and create_record_packet(context, reception.sender, status, packet.is_emergency)
