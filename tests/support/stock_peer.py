@@ -32,10 +32,20 @@ def report_message(message):
     )
 
 
+class SerializedRouter(LXMF.LXMRouter):
+    """The router's own thread and `handle_outbound` can otherwise both remove one message, which raises."""
+
+    _outbound_lock = threading.RLock()
+
+    def process_outbound(self, *arguments):
+        with self._outbound_lock:
+            super().process_outbound(*arguments)
+
+
 class Client:
     def __init__(self, directory, display_name, stamp_cost):
         identity = RNS.Identity()
-        self.router = LXMF.LXMRouter(identity, storagepath=directory, enforce_stamps=stamp_cost is not None)
+        self.router = SerializedRouter(identity, storagepath=directory, enforce_stamps=stamp_cost is not None)
         self.destination = self.router.register_delivery_identity(identity, display_name, stamp_cost)
         self.router.register_delivery_callback(report_message)
         emit_event("ready", address=self.destination.hash.hex())
