@@ -24,7 +24,8 @@ median over the senders, without those that exceed the wall clock's whole step.
 
 **A correction during the reboot.** Release 0.3.0 failed a message early in that case, and sent an expired one from a clock that stops without power. Relays and gateways keep the mesh clock
 while a host is off. Each endpoint now stores, for its last 32 boots, that clock's offset from the steady clock, and the difference of two offsets is the downtime. A coordinator asks the gateways
-for the mesh time. For its shared messages the result only limits the age, because one from a peer's log can seem to predate the boot.
+for the mesh time. For a message from a peer's log the result only limits the age, because it can seem to predate the boot. The first version treated the node's own shared orders so too,
+and the tester of messages, a model, had it send an expired one.
 On real processes, with a clock 2 hours slow, a handheld and a coordinator each failed the message with 0.3.0 and delivered it with this version.
 
 An order also once failed 41 s late. The expiry followed the earlier of the two clocks, so the transit time of the confirming message was added to it. It now follows the node's own clock.

@@ -47,6 +47,7 @@ def list_orders(handheld):
         ("handheld1", 10, (-7200, 0), "delivered"),
         ("coordinator0", 10, (-7200, 0), "delivered"),
         ("handheld1", 900, (0, -900), "failed"),
+        ("coordinator0", 900, (0, -900), "failed"),
         ("coordinator0", 900, (-7200, 0), "failed"),
     ],
 )

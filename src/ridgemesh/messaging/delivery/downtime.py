@@ -40,8 +40,7 @@ def is_downtime_measured(context: MessagingContext, message: OutboxMessage) -> b
 
     A message from a peer's log may only seem to predate the boot, so the mesh clock just limits its age.
     """
-    may_be_replicated = message.is_shared and context.incident_log is not None
-    return not may_be_replicated and _measure_mesh_lifetime_s(context, message) > -math.inf
+    return message.author is None and _measure_mesh_lifetime_s(context, message) > -math.inf
 
 
 def _measure_mesh_lifetime_s(context: MessagingContext, message: OutboxMessage) -> float:
