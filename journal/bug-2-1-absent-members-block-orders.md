@@ -31,3 +31,6 @@ That costs one broadcast and 15 bytes from each listed handheld that is on. Aski
 On real processes, with 5 of 131 recipients on, all five had the text after 203 s; with 0.3.0, one had it after 300 s. Without an uplink there is no broadcast, and the wait remains.
 
 The test is `test_handheld_s_unicast_group_message_soon_reaches_a_member_that_it_never_heard`. It moved to the simulator, with the same limit, because its former rig has no gateway and drops broadcasts.
+
+**Still open.** The tester of messages, a model, found that a coordinator that was never heard still waits, because it hears no broadcast (`test_long_group_message_soon_reaches_an_unheard_coordinator`).
+Ranking coordinators above such handhelds was built and undone: the last handheld of the test above then had its text after 300 to 320 s, beyond the limit.
