@@ -3,20 +3,30 @@ import math
 import signal
 import subprocess
 from itertools import repeat
+from random import Random
 from unittest.mock import Mock
 
 import pytest
 from support.cluster_scenarios import create_document
 from support.processes import TIMEOUT_S, start_command
+from support.simulation import create_scenario_document
 
 from ridgemesh.backbone.framing import FrameSplitter, encode_frame
-from ridgemesh.backbone.packet import BackbonePacket, PacketType, parse_packet
+from ridgemesh.backbone.packet import (
+    BackbonePacket,
+    PacketType,
+    create_path_request,
+    create_tunnel_synthesis,
+    parse_packet,
+)
+from ridgemesh.crypto.identity import generate_identity
 from ridgemesh.daemon.connection import open_listener
 from ridgemesh.node.config import TcpAddress
 from ridgemesh.testbed.cluster.backbone_server import UplinkConnection, monitor_hub
 from ridgemesh.testbed.cluster.scheduler import RealTimeScheduler
 from ridgemesh.testbed.scenario.model import parse_scenario
 from ridgemesh.testbed.sim.backbone_network import BackboneNetwork
+from ridgemesh.testbed.sim.scheduler import VirtualScheduler
 
 PACKET_COUNT = 50_000  # 20 MB, which exceeds the kernel's socket buffers.
 
@@ -57,8 +67,13 @@ def test_observer_gets_exactly_the_packets_that_a_full_socket_accepted():
 
 @pytest.mark.slow
 def test_monitor_reports_a_frozen_hub_that_still_accepts_connections():
-    backbone = Mock(is_hub_reachable=None, connections={1: Mock()})
-    backbone.connections[1].name = "gate"
+    scenario = parse_scenario(create_scenario_document(gateway_count=2))
+    backbone = BackboneNetwork(scenario, VirtualScheduler(), Mock(), Mock())
+    backbone.is_hub_reachable = None
+    tunnel = create_tunnel_synthesis(generate_identity(Random(1)), Random(1))
+    backbone.open_connection("gateway0", Mock()).send_bytes(encode_frame(tunnel.encode()))
+    probe = create_path_request(bytes(16), Random(1))  # This gateway has failed over.
+    backbone.open_connection("gateway1", Mock()).send_bytes(encode_frame(probe.encode()))
     record_outage = Mock()
 
     async def wait_for_state(is_reachable):
@@ -72,7 +87,7 @@ def test_monitor_reports_a_frozen_hub_that_still_accepts_connections():
         record_outage.reset_mock()
         hub.send_signal(signal.SIGSTOP)
         await wait_for_state(False)
-        assert [call.args[0] for call in record_outage.call_args_list] == ["gate"]
+        assert [call.args[0] for call in record_outage.call_args_list] == ["gateway0"]
         hub.send_signal(signal.SIGCONT)
         await wait_for_state(True)
         task.cancel()

@@ -44,7 +44,7 @@ class CheckContext:
         self.topology.set_running(name, is_running, self.scheduler.now_s)
 
     def record_hub_outage(self, name: str, duration_s: float) -> None:
-        """Record that the external hub of node `name` has not answered for the last `duration_s`."""
+        """Record that the external hub of gateway `name` has not answered for the last `duration_s`."""
         self._hub_outages_s[name].append((self.scheduler.now_s - duration_s, self.scheduler.now_s))
 
     def was_hub_down(self, name: str, start_s: float, end_s: float) -> bool:

@@ -28,7 +28,7 @@ async def monitor_hub(
 ) -> None:
     """Stop the load of `backbone` while the hub at `address` answers no probe, since it would hide that.
 
-    Each such probe calls `record_outage(name, duration_s)` for every node that is connected to the hub.
+    Each such probe calls `record_outage(name, duration_s)` for every gateway whose uplink uses the hub.
     """
     identity, loop = generate_identity(SystemRandom()), asyncio.get_running_loop()
     while True:
@@ -38,7 +38,7 @@ async def monitor_hub(
         except TimeoutError:
             backbone.is_hub_reachable = False
         if not backbone.is_hub_reachable:
-            for name in {connection.name for connection in backbone.connections.values()}:
+            for name in {c.name for c in backbone.connections.values() if c.is_gateway_uplink}:
                 record_outage(name, loop.time() - probed_at_s)
         await asyncio.sleep(HUB_CHECK_INTERVAL_S)
 

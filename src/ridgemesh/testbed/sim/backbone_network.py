@@ -9,7 +9,13 @@ from itertools import count, islice
 from typing import Protocol
 
 from ridgemesh.backbone.framing import FrameSplitter
-from ridgemesh.backbone.packet import PACKET_TYPE_MASK, BackbonePacket, PacketType, parse_packet
+from ridgemesh.backbone.packet import (
+    PACKET_TYPE_MASK,
+    TUNNEL_SYNTHESIS_ADDRESS,
+    BackbonePacket,
+    PacketType,
+    parse_packet,
+)
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.crypto.roster import Role
 from ridgemesh.testbed.scenario.model import Scenario
@@ -117,6 +123,7 @@ class Connection:
         self, network: "BackboneNetwork", connection_id: int, name: str, client: UplinkClient
     ) -> None:
         self.name = name
+        self.is_gateway_uplink = False  # A probe of a hub opens no tunnel.
         self._network = network
         self._id = connection_id
         self._client: UplinkClient | None = client
@@ -237,6 +244,7 @@ class Connection:
             if is_outbound and packet.packet_type is PacketType.ANNOUNCE:
                 self._network.announces[packet.destination] = packet
             if self._is_gateway:
+                self.is_gateway_uplink |= is_outbound and packet.destination == TUNNEL_SYNTHESIS_ADDRESS
                 self._network.observer.record_uplink_packet(self.name, packet, is_outbound)
 
 
