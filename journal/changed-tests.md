@@ -54,7 +54,7 @@ A model that wrote none of these changes read the diff of the tests, the testbed
 | --- | --- |
 | `messaging/delivery/test_absent_recipients.py` | Not as strict: an expected failure without a gateway became a test with one. The old case still fails, also in the simulator, so the reviewer restored it as `group_message_without_an_uplink`. |
 | `daemon/test_feed_failures.py`, TAK | Not as strict: the case of 1,500 s passed, and is now part of an expected failure. A feed without input raises an ended SOS after 1 minute instead of 29. That is the cost of repeating live events every minute again. |
-| The checker's `backbone_down` | Not as strict, by reading and not by a run. An unanswered probe is sound evidence, but `monitor_hub` also excuses a gateway that has failed over and only probes the frozen hub. It affects only process runs with several external hubs. |
+| The checker's `backbone_down` | Not as strict, by reading and not by a run. An unanswered probe is sound evidence, but `monitor_hub` also excused a gateway that had failed over and only probed the frozen hub. It now counts only a connection with a tunnel; that correction has a test, but no second review. |
 | `incident/test_second_copy.py` | A removed test required the bug, a success without a second copy. The new one bounds the response at 60 s with the peer off. |
 | `daemon/test_feed_failures.py`, CalTopo | The server's stand-in now has a `Date` header. The old assertion remains, with three more cases. |
 | `daemon/test_uplink.py`, `backbone/test_stock_cluster.py`, `messaging/test_order_recovery.py` | Stricter |
@@ -66,8 +66,7 @@ These statements in the documents became weaker:
 
 | Weaker than | Statement |
 | --- | --- |
-| f8f1a7b and 5c3f3af | "Overload is no exception" now covers only members' replies. `whole_radio_queue` shows the open bug. |
-| Both | A membership request returns once the update is applied, even if it is not stored. |
+| f8f1a7b and 5c3f3af | A membership request returns once the update is applied, even if it is not stored. |
 | Both | A revoked author's order fails within seconds instead of at once. An expired one can stay pending for 42 s after a start, or 10 minutes with an unverifiable proof. |
 | Both, in wording only | SOS repetitions and outsiders' first proofs now state the exceptions that other pages already had. |
 | 5c3f3af | A gateway with failed flash refuses emergencies to outsiders. A response has no limit of 12 s. Roster chunks get 40% of a duty cycle instead of half. |
