@@ -1,5 +1,6 @@
 """Routes to outsiders while gateways use hubs that are not connected."""
 
+from functools import partial
 from random import Random
 
 import pytest
@@ -82,3 +83,22 @@ def test_gateway_on_a_hub_without_a_coordinator_relays_through_its_neighbor(rela
     simulation.runner.backbone.end_outage("gateway0")
     simulation.wait_until(lambda: not simulation.gateways[0].node.radio.parent, 500)
     assert_delivered(simulation, coordinator, handheld)
+
+
+@pytest.mark.parametrize("text_bytes", [10, 110])  # The longer text needs fragments.
+@pytest.mark.xfail(strict=True, reason="a joined gateway sends packets for members only to its parent")
+def test_gateway_that_joins_another_tree_still_reaches_handhelds_on_its_own_hub(text_bytes, seed=1):
+    links = create_chain("handheld1", "gateway1", "gateway0", "handheld0")
+    links += create_chain("gateway2", "handheld2")
+    simulation = create_simulation(seed, links=links, backbone={"announces_per_s": 0.1})
+    handheld, *peers = (simulation.nodes[f"handheld{index}"] for index in range(3))
+    simulation.add_hub()
+    for name in "gateway0", "gateway2":
+        simulation.runner.backbone.start_outage(name)
+    simulation.advance_time(900)
+    assert simulation.nodes["gateway0"].node.radio.parent
+    text = Random(seed).randbytes(text_bytes).hex()
+    for peer in *peers, *simulation.coordinators:
+        for sender, recipient in (handheld, peer), (peer, handheld):
+            message_id = sender.send_text(recipient.address, text)
+            simulation.wait_until(partial(is_proven, sender, message_id), 120)
