@@ -1,7 +1,8 @@
-# A gateway that joins another tree loses the members on its own hub (open)
+# A gateway that joined another tree lost the members on its own hub
 
 - **Found by** the tester of the radio fixes, a model, in 3 of 3 runs on real processes.
-- **Symptom.** Two gateways share a hub without a coordinator, and one joins a command post's tree. An emergency from its handheld did not reach the other gateway's in 600 s. With 0.3.0 it takes 5 s.
-- **Cause.** The fix of bug 18.62. `Forwarder._route_upward_packet` gives the gateway's own uplink only outsiders' packets and ATTACH.
-- **Fix.** None yet: time ran out. That fix stays, because without it an SOS does not reach command. Packets for a handheld outside the subtree could take both routes.
-- **Test.** `test_gateway_that_joins_another_tree_still_reaches_handhelds_on_its_own_hub` is a strict expected failure.
+- **Symptom.** Two gateways shared a hub without a coordinator, and one joined a command post's tree. An emergency from its handheld did not reach the other gateway's in 600 s. With 0.3.0 it takes 5 s.
+- **Cause.** The fix of bug 18.62. `Forwarder._route_upward_packet` gave the gateway's own uplink only outsiders' packets and ATTACH.
+- **Fix.** A message or proof for a handheld outside the subtree goes to the gateway's own uplink and to its parent, because that handheld can be on either hub.
+- **Cost.** The copy uses the backbone, and no airtime unless a gateway on that hub serves the recipient.
+- **Test.** `test_gateway_that_joins_another_tree_still_reaches_handhelds_on_its_own_hub`. With the finder's script on real processes, both emergencies were delivered in 6 s.

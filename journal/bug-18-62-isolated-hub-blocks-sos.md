@@ -12,4 +12,4 @@ test showed. Its neighbors now remember its isolation.
 
 **Test:** `test_gateway_on_a_hub_without_a_coordinator_relays_through_its_neighbor`. With the finder's script on real processes, the SOS arrived after 108 s.
 
-**Cost:** The gateway needs 132 s to notice. After the move, its handhelds no longer reach members that only the isolated hub serves.
+**Cost:** The gateway needs 132 s to notice. The move also caused bugs 18.121 and 18.122.

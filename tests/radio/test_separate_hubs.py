@@ -86,7 +86,6 @@ def test_gateway_on_a_hub_without_a_coordinator_relays_through_its_neighbor(rela
 
 
 @pytest.mark.parametrize("text_bytes", [10, 110])  # The longer text needs fragments.
-@pytest.mark.xfail(strict=True, reason="a joined gateway sends packets for members only to its parent")
 def test_gateway_that_joins_another_tree_still_reaches_handhelds_on_its_own_hub(text_bytes, seed=1):
     links = create_chain("handheld1", "gateway1", "gateway0", "handheld0")
     links += create_chain("gateway2", "handheld2")

@@ -82,7 +82,7 @@ class RelayRouter(Router):
 
     @property
     def has_secondary_uplink(self) -> bool:
-        """Whether this gateway is a relay in another tree, and uses its uplink only for outsiders."""
+        """Whether this gateway is a relay in another tree, and copies packets to its own uplink."""
         return self._is_uplink_available and not self.has_own_uplink
 
     @property
