@@ -25,14 +25,21 @@ night,coordinator,
 """
 
 
+def extract_archive(content, directory):
+    """Extract the tar archive `content`, which comes from this repository, into `directory`."""
+    with tarfile.open(fileobj=io.BytesIO(content)) as archive:
+        # Python has extraction filters from 3.11.4 on. Earlier versions ignore the attribute.
+        archive.extraction_filter = getattr(tarfile, "tar_filter", None)
+        archive.extractall(directory)
+
+
 def extract_release(commit, directory):
     """Return an environment in which `RIDGEMESH` runs the source of `commit` from this repository."""
     command = ["git", "-C", Path(__file__).parents[2], "archive", commit, "src"]
     result = subprocess.run(command, capture_output=True, timeout=TIMEOUT_S)
     if result.returncode:
         pytest.skip(f"the repository's history lacks {commit=}")
-    with tarfile.open(fileobj=io.BytesIO(result.stdout)) as archive:
-        archive.extractall(directory, filter="data")
+    extract_archive(result.stdout, directory)
     return os.environ | {"PYTHONPATH": str(directory / "src")}
 
 

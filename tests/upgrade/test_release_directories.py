@@ -10,13 +10,13 @@ import shutil
 import sqlite3
 import subprocess
 import sys
-import tarfile
 import time
 from contextlib import ExitStack, closing
 from pathlib import Path
 
 import pytest
 from support.commands import run_hub, run_line
+from support.process_district import extract_archive
 from support.processes import RUN_WITH_CLOCK_ERROR, start_command, start_process, wait_until
 
 from ridgemesh.backbone.announce import parse_announce
@@ -44,8 +44,7 @@ NODES_DIRECTORY = Path("district/nodes")
 @pytest.fixture(params=sorted((Path(__file__).parent / "data").iterdir()), ids=lambda path: path.name[:7])
 def district(request, tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
-    with tarfile.open(request.param) as archive:
-        archive.extractall(filter="tar")
+    extract_archive(request.param.read_bytes(), tmp_path)
     return request.param.name[:7]
 
 
@@ -83,6 +82,7 @@ def test_recordings_cover_the_released_format_versions(district):
         "8669a8f": (3, 2, 2),
         "f8f1a7b": (5, 3, 2),
         "5c3f3af": (6, 3, 2),
+        "eb9421f": (7, 3, 2),
     }
     assert versions == expected[district]
 
