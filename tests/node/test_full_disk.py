@@ -1,11 +1,17 @@
 """A message database on a file system without a free block or inode."""
 
 import shutil
+import sqlite3
 import subprocess
 import sys
+from contextlib import closing
 from pathlib import Path
 
 import pytest
+
+from ridgemesh.core.errors import StorageError
+from ridgemesh.messaging.store.database import open_database
+from ridgemesh.messaging.store.messages import MessageStore
 
 SCRIPT = """
 import sys
@@ -89,3 +95,16 @@ def test_node_without_its_reserved_files_can_be_read(tmp_path, filler_bytes):
 @pytest.mark.parametrize("filler_bytes", [0, 2**20], ids=["inodes", "blocks"])
 def test_node_that_started_on_a_full_disk_uses_freed_space(tmp_path, filler_bytes):
     run_on_full_disk(tmp_path, filler_bytes, "*.reserved-*", NODE_SCRIPT)
+
+
+def test_closing_a_connection_after_a_failed_statement_releases_its_lock(tmp_path):
+    database = open_database(tmp_path / "messages")
+    store = MessageStore(database)
+    store.execute_statement("PRAGMA locking_mode=EXCLUSIVE")
+    store.advance_counter("first", 1)
+    store.execute_statement("PRAGMA query_only=ON")
+    with pytest.raises(StorageError):
+        store.advance_counter("second", 1)
+    database.close()
+    with closing(sqlite3.connect(tmp_path / "messages", timeout=0)) as successor:
+        assert successor.execute("SELECT name FROM counters").fetchall() == [("first",)]

@@ -125,8 +125,7 @@ class MessageStore:
         self.rollback_count = 0  # A cached value may be outdated once this has changed.
         self.failure_count = 0  # Of the statements that failed, except by a constraint.
         self._database = database
-        self._cursor = database.cursor()
-        self._cursor.row_factory = sqlite3.Row
+        self._replace_cursor()
         self._saved_peer_count = 0
 
     def list_inbox(
@@ -483,13 +482,21 @@ class MessageStore:
         try:
             return self._cursor.execute(statement, parameters).fetchall()
         except (sqlite3.IntegrityError, OverflowError) as error:
+            self._replace_cursor()
             raise ConstraintError(f"message database failed: {error}") from error
         except sqlite3.Error as error:
+            self._replace_cursor()
             self.failure_count += 1
             if getattr(error, "sqlite_errorcode", 0) & 0xFF == sqlite3.SQLITE_IOERR:
                 self._overwrite_failed_commit()
             error_hint = _DAMAGE_HINT if is_corruption(error) else ""
             raise StorageError(f"message database failed: {error}{error_hint}") from error
+
+    def _replace_cursor(self) -> None:
+        """A cursor retains a failed statement, and with that a closed connection keeps its file locks."""
+        with suppress(sqlite3.ProgrammingError):  # The connection is closed.
+            self._cursor = self._database.cursor()
+            self._cursor.row_factory = sqlite3.Row
 
     def _overwrite_failed_commit(self) -> None:
         """After a failed sync the commit is still in the write-ahead log, and the next start would apply it.
