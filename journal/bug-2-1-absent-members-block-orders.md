@@ -28,9 +28,19 @@ others attached. The coordinator now asks the gateways for their handhelds, at m
 
 A handheld cannot ask the gateways, so its long group message, or one that was pending at its restart, still waited. It now broadcasts a presence query when its window stalls, and serves those that answer.
 That costs one broadcast and 15 bytes from each listed handheld that is on. Asking a coordinator would be cheaper, but needs one on duty, and lists radios for hours after they are switched off.
-On real processes, with 5 of 131 recipients on, all five had the text after 203 s; with 0.3.0, one had it after 300 s. Without an uplink there is no broadcast, and the wait remains.
+On real processes, with 5 of 131 recipients on, all five had the text after 203 s; with 0.3.0, one had it after 300 s.
 
 The test is `test_handheld_s_unicast_group_message_soon_reaches_a_member_that_it_never_heard`. It moved to the simulator, with the same limit, because its former rig has no gateway and drops broadcasts.
 
-**Still open.** The tester of messages, a model, found that a coordinator that was never heard still waits, because it hears no broadcast (`test_long_group_message_soon_reaches_an_unheard_coordinator`).
-Ranking coordinators above such handhelds was built and undone: the last handheld of the test above then had its text after 300 to 320 s, beyond the limit.
+**Coordinators.** The tester of messages, a model, found that a coordinator that was never heard still waited, because it heard no broadcast. Ranking coordinators above such handhelds was built and undone:
+the last handheld of the test above then had its text after 300 to 320 s, beyond the limit. A gateway now passes a handheld's broadcast to the coordinators too, which answer a query at once.
+A coordinator's own copy for a peer waited 185 s in the simulator, and now 5 s, because any message of the incident log shows that the peer is on. The tests are in `test_unheard_coordinator.py`.
+
+**Without an uplink.** A root without an uplink now distributes a broadcast in its own tree, and still keeps it for the uplink. Only the query uses that. A group message that was broadcast in one partition
+would leave the members of all others to the slow repairs. A gateway that acts as a relay had passed a broadcast only toward handhelds on its own whitelist, and now passes it toward all.
+
+That alone left a long message at 730 to 860 s or more in the simulator. The root kept the fragments for the absent members while it paged them, counted them as its backlog, and so refused every new message of its tree, for any
+recipient. They no longer count, and one that finds no room is left to its sender's outbox. With 5 of 131 recipients on, the last now has a short text after 140 to 245 s and a long one after 255 to 360 s, in 12 simulated runs.
+
+The tests are `test_group_message_without_an_uplink_soon_reaches_a_member_that_it_never_heard`, which moved to the simulator with the same limit because its former rig drops every broadcast,
+`test_presence_query_is_repeated_for_other_trees_when_the_uplink_returns` and `test_packets_that_a_root_keeps_for_absent_handhelds_delay_no_other`.

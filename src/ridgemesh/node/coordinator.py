@@ -223,7 +223,11 @@ class CoordinatorNode(BackboneEndpointNode):
             self._alert_backup.receive_copy(message.content)
         elif message.message_type == MessageType.MESH_TIME and message.sender.role is Role.GATEWAY:
             self._receive_mesh_time(message.content, now_s)
+        elif message.message_type == MessageType.GROUP and message.sender.role is Role.GATEWAY:
+            self.messenger.broadcasts.receive_presence_query(message.content, now_s)
         elif message.message_type == MessageType.INCIDENT:
+            if self.messenger.needs_attachments:  # No gateway lists a coordinator.
+                self.messenger.record_attachment(message.sender.address, now_s)
             self.replica.receive_datagram(message.sender, message.content, now_s)
             self._transport.release_replies(now_s)
         elif message.message_type == MessageType.ANNOUNCE_SLOT:

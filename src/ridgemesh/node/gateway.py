@@ -30,6 +30,7 @@ class GatewayNode(RouterNode):
     def __init__(self, context: NodeContext, now_s: float) -> None:
         assert context.membership is not None and context.uplink is not None and context.flash is not None
         super().__init__(context, now_s)
+        self._is_broadcast_filtered = True
         self.boundary = Boundary(
             identity=context.identity,
             short_address=self._short_address,
@@ -132,23 +133,32 @@ class GatewayNode(RouterNode):
         self._retransmissions.observe_outbound_packet(packet)
         if packet.kind not in (PacketKind.GROUP, PacketKind.HEALTH):
             return self.boundary.receive_radio_packet(packet, now_s)
+        if packet.kind is PacketKind.GROUP and (packet.source == UPLINK_ADDRESS or not self.radio.has_uplink):
+            self._is_broadcast_filtered = False  # As a relay, this node has no entries for its handhelds.
+            super().start_broadcast(packet.payload, now_s)
+            return True
         if packet.source == UPLINK_ADDRESS:  # Without an uplink, this node is a relay in another tree.
             return super()._receive_packet(packet, now_s)
         match packet.kind, self._roster.get_role(packet.source):
             case PacketKind.GROUP, Role.HANDHELD:
-                gateways = self._roster.list_short_addresses(Role.GATEWAY)
-                self.boundary.channel.send_to_members(gateways, MessageType.GROUP, packet.payload, now_s)
+                for role in Role.GATEWAY, Role.COORDINATOR:  # It may be a presence query.
+                    members = self._roster.list_short_addresses(role)
+                    self.boundary.channel.send_to_members(members, MessageType.GROUP, packet.payload, now_s)
                 self.start_broadcast(packet.payload, now_s)
             case PacketKind.HEALTH, _:
                 self._forward_report(packet.source, packet.payload, now_s)
         return True
+
+    def start_broadcast(self, payload: bytes, now_s: float) -> bool:
+        self._is_broadcast_filtered = True
+        return super().start_broadcast(payload, now_s)
 
     def _list_broadcast_routes(self) -> list[tuple[int, int]]:
         """Broadcast only for whitelisted handhelds: one that attaches thereby mentions its roster groups."""
         return [
             (handheld, next_hop)
             for handheld, next_hop in self.radio.list_routes()
-            if self.boundary.admits_member_packets(handheld)
+            if not self._is_broadcast_filtered or self.boundary.admits_member_packets(handheld)
         ]
 
     def _send_report(self, now_s: float) -> None:

@@ -162,7 +162,8 @@ class RadioNetwork:
     def send_packet(self, packet: Packet, now_s: float) -> bool:
         """Queue `packet`, unless an identical one is queued. Return False if there is no room or route."""
         assert len(packet.payload) <= PAYLOAD_BYTES_MAX
-        if not self.can_reach(packet.destination, now_s):
+        is_tree_broadcast = packet.kind is PacketKind.GROUP and self._router.parent  # It needs no uplink.
+        if not (self.can_reach(packet.destination, now_s) or is_tree_broadcast):
             return False
         if isinstance(self._router, HandheldRouter) and is_for_outsider(packet.kind, packet.destination):
             self._router.outsider_packet_s = now_s

@@ -4,7 +4,7 @@ from random import Random
 
 import pytest
 from support.messaging import MemberNetwork
-from support.simulation import call_node, create_simulation
+from support.simulation import call_node, create_chain, create_simulation
 
 from ridgemesh.core.radio_packet import RETRY_TIMEOUT_S
 from ridgemesh.crypto.roster import Role
@@ -154,11 +154,7 @@ def test_long_callout_goes_first_to_members_that_attached_before_the_coordinator
 
 @pytest.mark.parametrize(("seed", "trigger"), [(1, "long text"), (2, "restart")])
 def test_handheld_s_unicast_group_message_soon_reaches_a_member_that_it_never_heard(seed, trigger):
-    simulation = create_simulation(seed, handheld_count=132, startup_s=0, backbone={"announces_per_s": 0.1})
-    sender, members = simulation.handhelds[0], simulation.handhelds[1::30]
-    for handheld in simulation.handhelds[1:]:
-        if handheld not in members:
-            simulation.crash_node(handheld)
+    simulation, sender, members = create_sparse_district(seed=seed)
     simulation.advance_time(120)
     service = GroupService(sender.node.messenger)
     call_node(
@@ -170,12 +166,53 @@ def test_handheld_s_unicast_group_message_soon_reaches_a_member_that_it_never_he
     simulation.wait_until(lambda: all(member.list_inbox_contents() for member in members), timeout_s=300)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a presence query needs an uplink")
-def test_group_message_without_an_uplink_soon_reaches_a_member_that_it_never_heard():
-    network = create_network(1, absent_count=130)
-    members = network.endpoints[2::30]
-    for member in members:
-        member.is_online = True
-    submit_backlog(network.endpoints[1], "group")
-    network.advance_time(300)
-    assert all(member.list_event_contents("shown") for member in members)
+def create_sparse_district(**options):
+    """Return a district, a sender, and the 5 of its 131 other handhelds that are on."""
+    simulation = create_simulation(
+        handheld_count=132, startup_s=0, backbone={"announces_per_s": 0.1}, **options
+    )
+    sender, members = simulation.handhelds[0], simulation.handhelds[1::30]
+    for handheld in simulation.handhelds[1:]:
+        if handheld not in members:
+            simulation.crash_node(handheld)
+    return simulation, sender, members
+
+
+def send_group_text(sender, text):
+    call_node(sender, GroupService(sender.node.messenger).send_group_message, None, text)
+
+
+@pytest.mark.parametrize(("fault", "relay_count"), [("uplink_outage", 0), ("crash", 2)])
+@pytest.mark.parametrize("text", ["Meet at the hut", LONG_TEXT], ids=["short", "long"])
+def test_group_message_without_an_uplink_soon_reaches_a_member_that_it_never_heard(fault, relay_count, text):
+    simulation, sender, members = create_sparse_district(relay_count=relay_count)
+    simulation.runner.start_fault(fault, "gateway0")
+    simulation.advance_time(300)
+    send_group_text(sender, text)
+    simulation.wait_until(lambda: all(member.list_inbox_contents() for member in members), timeout_s=300)
+
+
+def test_presence_query_is_repeated_for_other_trees_when_the_uplink_returns():
+    simulation, sender, members = create_sparse_district(gateway_count=2)
+    simulation.runner.start_fault("uplink_outage", "gateway0")
+    simulation.advance_time(300)
+    send_group_text(sender, "Meet at the hut")
+    simulation.advance_time(1200)
+    simulation.runner.end_fault("uplink_outage", "gateway0")
+    simulation.wait_until(lambda: all(member.list_inbox_contents() for member in members), timeout_s=300)
+
+
+def test_packets_that_a_root_keeps_for_absent_handhelds_delay_no_other():
+    links = create_chain("handheld0", "gateway0", "handheld1")
+    links += [link for index in range(2, 8) for link in create_chain("gateway0", f"handheld{index}")]
+    simulation = create_simulation(links=links, startup_s=0)
+    sender, member, other_sender, *absent_handhelds = simulation.handhelds
+    for handheld in absent_handhelds:
+        simulation.crash_node(handheld)
+    simulation.runner.start_fault("uplink_outage", "gateway0")
+    simulation.advance_time(300)
+    for handheld in absent_handhelds:
+        other_sender.send_text(handheld.address, LONG_TEXT)
+    simulation.advance_time(60)
+    sender.send_text(member.address, "Go to segment 4")
+    simulation.wait_until(member.list_inbox_contents, timeout_s=60)

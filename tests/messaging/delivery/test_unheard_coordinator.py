@@ -1,14 +1,12 @@
-"""A coordinator hears no presence query, but absent handhelds must not delay its copy either."""
+"""Absent handhelds must not delay a coordinator's copy of a group message either."""
 
 from random import Random
 
-import pytest
 from support.simulation import call_node, create_simulation
 
 from ridgemesh.incident.groups import GroupService
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only handhelds answer a presence query")
 def test_long_group_message_soon_reaches_an_unheard_coordinator():
     simulation = create_simulation(1, handheld_count=132, startup_s=0, backbone={"announces_per_s": 0.1})
     sender = simulation.handhelds[0]
@@ -18,3 +16,17 @@ def test_long_group_message_soon_reaches_an_unheard_coordinator():
     service = GroupService(sender.node.messenger)
     call_node(sender, service.send_group_message, None, Random(0).randbytes(150).hex())
     simulation.wait_until(simulation.coordinators[0].list_inbox_contents, timeout_s=300)
+
+
+def test_coordinator_s_long_group_message_soon_reaches_its_peer():
+    simulation = create_simulation(
+        1, handheld_count=132, coordinator_count=2, startup_s=0, backbone={"announces_per_s": 0.1}
+    )
+    sender, peer = simulation.coordinators
+    for handheld in simulation.handhelds:
+        simulation.crash_node(handheld)
+    simulation.advance_time(120)
+    call_node(
+        sender, GroupService(sender.node.messenger).send_group_message, None, Random(0).randbytes(150).hex()
+    )
+    simulation.wait_until(peer.list_inbox_contents, timeout_s=30)

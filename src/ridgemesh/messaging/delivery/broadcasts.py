@@ -154,7 +154,10 @@ class Broadcaster:
         return self._send_to_everyone(record, 0, NEARBY_ADDRESS, now_s)
 
     def send_presence_query(self, query: FragmentStatusRecord, window_s: int, now_s: float) -> bool:
-        """Broadcast `query`. It has only short addresses, so it needs no key that a revoked member lacks."""
+        """Broadcast `query`. It has only short addresses, so it needs no key that a revoked member lacks.
+
+        Without an uplink, it reaches the sender's own tree.
+        """
         return self._send_to_everyone(query, window_s, UPLINK_ADDRESS, now_s)
 
     def _send_to_everyone(self, record: Record, window_s: int, destination: int, now_s: float) -> bool:
@@ -166,7 +169,7 @@ class Broadcaster:
         packet = Packet(
             PacketKind.GROUP, context.short_address, destination, payload, destination == NEARBY_ADDRESS
         )
-        return context.offer_packet(packet, now_s)
+        return context.network.send_packet(packet, now_s)
 
     def _create_envelope(self, record: Record, window_s: int, group_key: bytes) -> bytes:
         body = _HEADER.pack(self._context.short_address, window_s) + encode_record(record)
@@ -216,6 +219,15 @@ class Broadcaster:
                 self._update_timer()
         self._accepted_payload = payload
         self._handle_notice(notice, now_s)
+
+    def receive_presence_query(self, payload: bytes, now_s: float) -> None:
+        """Answer at once if a handheld's broadcast `payload` is a query for this coordinator.
+
+        A group message is ignored, because a coordinator's unicast copy is never deferred.
+        """
+        with suppress(MalformedPacketError):
+            sender, _, plaintext = self._verify_payload(payload)
+            self._answer_presence_query(sender, parse_record(plaintext), 0, now_s)
 
     def _answer_presence_query(self, sender: Member, query: Record, window_s: int, now_s: float) -> None:
         context = self._context

@@ -48,6 +48,7 @@ class PresenceQuerier:
         self._started_count = 0  # Of copies, since the last query. Each shows that a slot was freed.
         self._window_end_s = self._repetition_due_s = -math.inf
         self._interval_s = _QUERY_INTERVAL_MIN_S
+        self._is_query_local = False  # The last query was sent without an uplink.
 
     def handle_timer(self, now_s: float) -> None:
         """Call this after each `Outbox.handle_timer`."""
@@ -60,6 +61,8 @@ class PresenceQuerier:
         started_count = len(previous_copies.keys() - copies.keys())
         self._started_count += started_count
         self._queried_ids &= copies.keys()
+        if self._is_query_local and self._context.network.has_uplink:
+            self._is_query_local, self._queried_ids, self._started_count = False, set(), 0
         if not self._queried_ids:
             self._interval_s = _QUERY_INTERVAL_MIN_S
         if previous_copies and not started_count and now_s >= self._window_end_s:
@@ -72,6 +75,7 @@ class PresenceQuerier:
             for message_id, recipient in self._waiting_copies.items()
             if (is_repetition or message_id not in self._queried_ids)
             and (member := context.find_member(recipient))
+            and context.network.can_reach(member.short_address, now_s)
         }
         if len(set(short_addresses.values())) < _RECIPIENT_COUNT_MIN:
             return
@@ -92,3 +96,4 @@ class PresenceQuerier:
         self._started_count, self._window_end_s = 0, now_s + window_s
         self._repetition_due_s = self._window_end_s + self._interval_s
         self._interval_s *= 2
+        self._is_query_local = not context.network.has_uplink
