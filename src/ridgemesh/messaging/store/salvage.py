@@ -1,5 +1,6 @@
 """Merges the readable rows of message databases into a new one, and records what the outbox lost."""
 
+import math
 import sqlite3
 from collections.abc import Callable, Sequence
 from contextlib import ExitStack, suppress
@@ -23,6 +24,12 @@ from ridgemesh.messaging.store.damage import (
 from ridgemesh.messaging.store.database import upgrade_schema
 from ridgemesh.messaging.store.inbox_order import WrittenOrder, find_other_copy
 from ridgemesh.messaging.store.log_rows import REPLAY_COUNTER
+from ridgemesh.messaging.store.mesh_offsets import (
+    merge_mesh_offsets,
+    read_mesh_offsets,
+    shift_mesh_offsets,
+    write_mesh_offsets,
+)
 from ridgemesh.messaging.store.messages import (
     DAMAGED_DETAILS_PREFIX,
     DAMAGED_TEXT_PREFIX,
@@ -174,8 +181,9 @@ class Salvager:
             checkpoint = ClockCheckpoint(*(row[name] for name in ClockCheckpoint._fields))
             if None not in checkpoint and row["row_checksum"] in (None, checkpoint.compute_checksum()):
                 source.checkpoint = checkpoint
-        if self._last_times_s:
-            self._merge_clock(source)
+        earlier_end_s = self._merge_clock(source) if self._last_times_s else -math.inf
+        offsets_s = read_mesh_offsets(store)
+        write_mesh_offsets(store, {})
         for table in _TIME_COLUMNS:
             query = f"SELECT coalesce(max(row_id), 0) FROM {table}"
             source.earlier_row_id_max[table] = store.execute_statement(query)[0][0]
@@ -189,6 +197,10 @@ class Salvager:
                 if table != "counters" or row["value"] > store.get_counter(row["name"]):
                     with suppress(ConstraintError):
                         self._write_row(f"REPLACE INTO {table}", row)
+        if source.last_times_s:  # Otherwise it has no message, and its clock is not used.
+            history = read_mesh_offsets(store), source.get_end_times_s()[0]
+            offsets_s = merge_mesh_offsets((offsets_s, earlier_end_s), history)
+        write_mesh_offsets(store, offsets_s)
         for row in generate_rows(source.pages, "contacts"):
             if row["address"] and row["confirmed_at_s"] and not _has_read_state_in_contacts(source):
                 with suppress(ConstraintError):
@@ -196,17 +208,18 @@ class Salvager:
         for clause in list_mistyped_row_clauses(self._target):
             store.execute_statement(f"DELETE {clause}")
 
-    def _merge_clock(self, source: _Source) -> None:
+    def _merge_clock(self, source: _Source) -> float:
         """Move the copied rows to the steady clock of `source`, which differs if its node lost its disk.
 
         The time between the two databases counts only as far as the steady and the wall times agree on it.
+        Return the last steady time of the copied rows.
         """
         for table in _TIME_COLUMNS:
             for row in generate_rows(source.pages, table):
                 if not has_altered_details(table, row):
                     _record_time(source, table, row)
         if not source.last_times_s:
-            return
+            return self._last_times_s[0]
         (steady_s, utc_s), (other_steady_s, other_utc_s) = source.get_end_times_s(), self._last_times_s
         intervals_s = steady_s - other_steady_s, utc_s - other_utc_s
         shift_s = intervals_s[0] - median([0.0, *intervals_s])
@@ -214,12 +227,14 @@ class Salvager:
             other_steady_s += shift_s
             for table, assignments in _CLOCK_SHIFTS.items():
                 self._store.execute_statement(f"UPDATE {table} SET {assignments}", shift_s)
+            write_mesh_offsets(self._store, shift_mesh_offsets(read_mesh_offsets(self._store), shift_s))
         self._last_times_s = max((steady_s, utc_s), (other_steady_s, other_utc_s))
         # On the same boot, an older checkpoint would add the uptime since then to the age of newer rows.
         if min(intervals_s) > -_CLOCK_SHIFT_MIN_S:
             self._checkpoint = source.checkpoint
         elif abs(shift_s) >= _CLOCK_SHIFT_MIN_S:
             self._checkpoint = None
+        return other_steady_s
 
     def _restore_clock(self) -> tuple[float, ...]:
         """Return the last known steady time and its Unix time."""
