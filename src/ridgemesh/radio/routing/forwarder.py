@@ -10,7 +10,7 @@ from ridgemesh.radio.broadcast import is_broadcast_part
 from ridgemesh.radio.context import RadioContext
 from ridgemesh.radio.fragments import Reassembler
 from ridgemesh.radio.link.layer import LinkLayer, is_new_message
-from ridgemesh.radio.link.queue import EntryState, compute_age_s, compute_digest
+from ridgemesh.radio.link.queue import EntryState, QueueEntry, compute_age_s, compute_digest
 from ridgemesh.radio.routing.handheld import HandheldRouter
 from ridgemesh.radio.routing.peers import PeerGateways
 from ridgemesh.radio.routing.relay import RelayRouter
@@ -71,9 +71,14 @@ class Forwarder:
         limit_bytes = _RELAY_BACKLOG_BYTES_MAX if self._router.parent else _GATEWAY_BACKLOG_BYTES_MAX
         duty_share = min(self._context.parameters.duty_cycle_percent / _FULL_BACKLOG_DUTY_PERCENT, 1)
         limit_bytes = round((limit_bytes + extra_bytes) * duty_share)
-        return (
-            queue.used_bytes < limit_bytes or queue.measure_backlog_bytes(self._link.is_stalled) < limit_bytes
-        )
+        return queue.used_bytes < limit_bytes or queue.measure_backlog_bytes(self._is_stalled) < limit_bytes
+
+    def _is_stalled(self, entry: QueueEntry) -> bool:
+        return self._link.is_stalled(entry) or (entry.is_upward and self._is_unroutable(entry.destination))
+
+    def _is_unroutable(self, destination: int) -> bool:
+        """Return whether an upward packet that this node keeps for `destination` awaits a paged handheld."""
+        return not self._router.parent and self._context.is_handheld(destination)
 
     def send_packets(self, packets: list[Packet], is_upward: bool, now_s: float) -> bool:
         """Queue all of `packets`, which enter the radio network here, or none."""
@@ -248,10 +253,14 @@ class Forwarder:
             self._deliver_whole_packet(packet, now_s)
         if packet.kind in _CONTROL_KINDS and router.ends_reports(packet.source):
             return packet.kind is PacketKind.ATTACH or self._deliver_packet(packet, now_s)
-        if not router.parent and self._context.is_handheld(packet.destination):
+        if self._is_unroutable(packet.destination):
             router.beacons.add_paging_request(packet.destination, now_s)
-        # Without a parent, the packet waits for one or for the uplink.
-        return self._link.enqueue_hops([hop], now_s, frame_id)
+        if not router.parent and is_broadcast_part(packet):
+            self._deliver_whole_packet(packet, now_s)  # This tree gets it now, and the others later.
+        # Without a parent, the packet waits for one or for the uplink. If it has no room and no route, its
+        # sender's outbox repeats it, because a refusal would also stop the packets behind it.
+        is_dispensable = self._is_unroutable(packet.destination) and not packet.is_emergency
+        return self._link.enqueue_hops([hop], now_s, frame_id) or is_dispensable
 
     def check_dropped_updates(self, now_s: float) -> None:
         """List the cell again if an ATTACH may have been dropped, because no handheld repeats it."""
