@@ -72,7 +72,8 @@ def test_revocation_applies_on_a_full_disk_and_is_saved_later(tmp_path, name, is
     simulation.advance_time(400)
     stored = load_node(directory).membership
     assert (stored.roster.number, stored.key_epoch, stored.base_epoch) == (3, 1, 0)
-    assert node.node.updater.get_status()["is_saved"]
+    status = node.node.updater.get_status()
+    assert (status["is_saved"], status["last_update_error"]) == (True, None)
 
 
 def test_handheld_saves_its_own_revocation_once_it_has_space(tmp_path):

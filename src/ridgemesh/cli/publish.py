@@ -1,6 +1,8 @@
 """`ridgemesh publish`."""
 
+from contextlib import suppress
 from pathlib import Path
+from typing import Literal
 
 import click
 
@@ -11,6 +13,16 @@ from ridgemesh.crypto.roster_changes import get_update, undo_changes
 from ridgemesh.daemon.client import NodeClient, NodeUnavailableError
 
 
+def _change_roster(client: NodeClient, item: Literal["update", "abandonment"], data: bytes) -> None:
+    """Accept a change that is in force but unsaved, because the rest of a revocation must follow it."""
+    fingerprint = client.get_status()["membership"]["roster_fingerprint"]
+    try:
+        client.apply_membership_item(item, data)
+    except StorageError:
+        if client.get_status()["membership"]["roster_fingerprint"] == fingerprint:
+            raise
+
+
 def _undo_conflicting_changes(client: NodeClient, roster: Roster, update_path: Path) -> None:
     """Bring the running node to an ancestor of `roster`. On a full disk, its roster.bin is obsolete."""
     status = client.get_status()["membership"]
@@ -19,7 +31,7 @@ def _undo_conflicting_changes(client: NodeClient, roster: Roster, update_path: P
         return None
     for abandonment in roster.list_abandonments(number):
         try:
-            return client.apply_membership_item("abandonment", abandonment)
+            return _change_roster(client, "abandonment", abandonment)
         except NodeUnavailableError:
             raise
         except InputError:  # The node refuses the abandonment of another history.
@@ -71,8 +83,9 @@ def command(update_path: Path, directory: Path) -> None:
     client = NodeClient(directory)
     _undo_conflicting_changes(client, roster, update_path)
     for number in range(client.get_status()["membership"]["roster_number"] + 1, roster.number + 1):
-        client.apply_membership_item("update", get_update(roster, number) or b"")
-    client.apply_membership_item("key", update_file.get_wrapped_grant(member.short_address))
+        _change_roster(client, "update", get_update(roster, number) or b"")
+    with suppress(StorageError):  # The key is in force anyway, and `is_saved` reports the failure.
+        client.apply_membership_item("key", update_file.get_wrapped_grant(member.short_address))
     status = client.get_status()["membership"]
     if not status.get("is_saved", True):
         raise StorageError(

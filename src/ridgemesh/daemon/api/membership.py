@@ -4,7 +4,7 @@ from typing import Any
 
 from microdot import Request
 
-from ridgemesh.core.errors import InputError, MalformedPacketError
+from ridgemesh.core.errors import InputError, MalformedPacketError, StorageError
 from ridgemesh.daemon.api.http_server import HttpServer
 from ridgemesh.daemon.api.request_schema import MembershipRequest
 from ridgemesh.daemon.api.validation import parse_body, parse_hexadecimal
@@ -27,7 +27,13 @@ def register_membership_routes(server: HttpServer, driver: NodeDriver) -> None:
             apply_data(data, driver.get_time_s())
         except MalformedPacketError as error:
             raise InputError(f'cannot apply the {item} in the field "hex": {error}') from error
+        updater.retry_writes(driver.get_time_s())
         driver.poll_node()
-        return updater.get_status()
+        status = updater.get_status()
+        if not status["is_saved"]:
+            raise StorageError(
+                f"the {item} is in force, but a restart would discard it: {status['last_update_error']}"
+            )
+        return status
 
     server.post(f"{API_PREFIX}/membership/<re:update|key|abandonment:item>")(apply_item)

@@ -41,23 +41,23 @@ class MembershipWriter:
         else:
             roster.replace_data(data)
             self._pending_writes["roster"] = self._write_roster
-        self._flush_writes(now_s)
+        self.flush_writes(now_s)
 
     def save_key(self, now_s: float) -> None:
         self._pending_writes["key"] = self._write_key
-        self._flush_writes(now_s)
+        self.flush_writes(now_s)
 
     def save_revocation(self, update: bytes, now_s: float) -> None:
         self._pending_writes["revocation"] = lambda store: store.save_revocation(update)
-        self._flush_writes(now_s)
+        self.flush_writes(now_s)
 
     def handle_timer(self, now_s: float) -> None:
         if now_s >= self.retry_due_s:
-            self._flush_writes(now_s)
+            self.flush_writes(now_s)
             self.is_roster_blocked = False
             self.retry_due_s = math.inf if self.is_saved else self.retry_due_s
 
-    def _flush_writes(self, now_s: float) -> None:
+    def flush_writes(self, now_s: float) -> None:
         """The writes are independent: a node that starts with a key ahead of its roster withholds the key."""
         for name, write_file in list(self._pending_writes.items()):
             try:

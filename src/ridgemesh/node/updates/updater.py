@@ -277,8 +277,8 @@ class MembershipUpdater:
             return self.apply_abandonment(message.payload[CONFLICT_HEADER.size :], now_s)
         except MalformedPacketError:
             self.alerts.record_fork(now_s)
-        except StorageError as error:
-            self._last_error = str(error)
+        except StorageError:  # The writer reports it until a write succeeds.
+            pass
         return False
 
     def receive_response(self, sender: int, message: UpdateMessage, now_s: float) -> bool:
@@ -292,8 +292,10 @@ class MembershipUpdater:
                 return self._apply_grant(grant, now_s)
             if message.message_type == UpdateType.EARLY_KEY_GRANT and member and self._nonce:
                 return self._receive_early_grant(member, message.payload, now_s)
-        except (MalformedPacketError, StorageError, struct.error) as error:
+        except (MalformedPacketError, struct.error) as error:
             self._last_error = str(error)
+        except StorageError:  # The writer reports it until a write succeeds.
+            pass
         return False
 
     def apply_update(self, update: bytes, now_s: float) -> None:
@@ -330,6 +332,11 @@ class MembershipUpdater:
         grant = unwrap_grant(self.identity, authority_public_key, wrapped_grant)
         # The file may have been published at another node long ago.
         self._apply_grant(grant._replace(base_epoch=UNKNOWN_EPOCH), now_s)
+
+    def retry_writes(self, now_s: float) -> None:
+        """Store what is only in memory now, instead of at the next scheduled attempt."""
+        self._writer.flush_writes(now_s)
+        self._update_timer()
 
     def handle_timer(self, now_s: float) -> None:
         if now_s < self.timer_s:
