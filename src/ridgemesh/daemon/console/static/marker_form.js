@@ -57,6 +57,7 @@ export class MarkerForm {
       requestRefresh();
     });
     const ownButton = createButton("button", "My position", () => {
+      this.#ownPosition.stopWatching(); // A marker has no age, so no earlier fix of the browser may be used.
       this.#isAwaitingFix = true;
       requestRefresh();
     });

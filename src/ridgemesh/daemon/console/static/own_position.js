@@ -11,6 +11,7 @@ let browserFix = null; // Outlives a view, because the browser may get no furthe
 export class OwnPosition {
   nodePosition = null; // Null until `updatePosition`, and then undefined if the node has none.
   #watchId = null;
+  #watchedFix = null; // From the present watch.
 
   /** `positions` is the list that the API returns. The browser is asked only if `shouldWatch`. */
   updatePosition(positions, ownAddress, shouldWatch) {
@@ -18,7 +19,7 @@ export class OwnPosition {
     if (!shouldWatch || this.getNodeLocation()) return;
     const saveFix = (fix) => {
       // A fix derived from the network address can be many kilometers off.
-      if (fix.coords.accuracy <= BROWSER_ACCURACY_MAX_M) browserFix = fix;
+      if (fix.coords.accuracy <= BROWSER_ACCURACY_MAX_M) browserFix = this.#watchedFix = fix;
       requestRefresh();
     };
     this.#watchId ??= navigator.geolocation?.watchPosition(saveFix, null, { enableHighAccuracy: true });
@@ -26,6 +27,7 @@ export class OwnPosition {
 
   stopWatching() {
     if (this.#watchId) navigator.geolocation.clearWatch(this.#watchId);
+    this.#watchId = this.#watchedFix = null;
   }
 
   /** Return the node's location if it is fresh, or null. */
@@ -34,15 +36,14 @@ export class OwnPosition {
     return position && getAgeS(position.fixed_at_s) < FRESH_FIX_AGE_MAX_S ? position.location : null;
   }
 
-  /** Return the browser's location if it is fresh and the node's is not, or null. */
+  /** Return the location from the present watch if it is fresh and the node's is not, or null. */
   getBrowserLocation() {
-    const position = this.getBrowserPosition();
+    const position = this.getBrowserPosition(this.#watchedFix);
     return position && getAgeS(position.fixed_at_s) <= FRESH_FIX_AGE_MAX_S ? position.location : null;
   }
 
   /** Return the browser's `location` and `fixed_at_s`, or null if the node's fix is fresh or may be newer. */
-  getBrowserPosition() {
-    const fix = browserFix;
+  getBrowserPosition(fix = browserFix) {
     if (this.getNodeLocation() || !fix) return null;
     const ageS = Math.max(0, Date.now() - fix.timestamp) / 1000;
     if (this.nodePosition === null && ageS > FRESH_FIX_AGE_MAX_S) return null;

@@ -1,0 +1,33 @@
+"""A position from the browser is neither older nor other than the page claims."""
+
+import pytest
+from playwright.sync_api import expect
+from support.browser import click_button, click_link
+
+pytestmark = pytest.mark.browser
+
+
+def set_browser_latitude(page, latitude):
+    page.context.grant_permissions(["geolocation"])
+    page.context.set_geolocation({"latitude": latitude, "longitude": 7.8, "accuracy": 5})
+
+
+@pytest.mark.parametrize("is_form_closed", [True, False])
+def test_marker_has_a_fix_from_after_the_tap(start_node, open_console, is_form_closed):
+    page = open_console(start_node("Team 1")[1])
+    page.evaluate("""() => {  // Like a phone in a pocket, a watch reports no later movement.
+        const { geolocation } = navigator;
+        geolocation.watchPosition = (...values) => (geolocation.getCurrentPosition(...values), 1);
+    }""")
+    for latitude in 46.5, 46.501:
+        set_browser_latitude(page, latitude)
+        for name in () if page.locator(".marker-form").count() else ("Messages", "Base", "Send a marker"):
+            click_link(page, name)
+        page.get_by_label("Coordinates").fill("1, 1")
+        expect(page.locator("#marker-hint")).to_have_text("1.00000, 1.00000")
+        click_button(page, "My position")
+        expect(page.locator("#marker-hint")).to_contain_text("46.")
+        assert float(page.inner_text("#marker-hint").split(",")[0]) == pytest.approx(latitude, abs=1e-4)
+        if is_form_closed:
+            click_button(page, "Cancel")
+            expect(page.locator(".marker-form")).to_have_count(0)
