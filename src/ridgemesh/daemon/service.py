@@ -33,7 +33,13 @@ from ridgemesh.daemon.uplink import TcpUplink
 from ridgemesh.daemon.watchdog import run_watchdog
 from ridgemesh.node.config import ENDPOINT_ROLES, ROUTER_ROLES
 from ridgemesh.node.context import EndpointPorts, NodeContext
-from ridgemesh.node.directory import ProvisionedNode, generate_api_token, load_node, lock_directory
+from ridgemesh.node.directory import (
+    ProvisionedNode,
+    generate_api_token,
+    load_node,
+    lock_directory,
+    read_presigned_announces,
+)
 from ridgemesh.node.factory import create_node
 from ridgemesh.node.files import (
     check_private_mode,
@@ -209,6 +215,7 @@ class NodeService:
             modem=self._modem,
             uplink=self._uplink,
             flash=flash,
+            read_presigned_announces=partial(read_presigned_announces, layout),
             endpoint=endpoint,
             is_call_sign_public=config.is_call_sign_public,
             log_alerts=AlertLog().log_alerts,

@@ -39,6 +39,7 @@ class NodeContext:
     modem: ModemPort | None = None  # handheld, relay, gateway
     uplink: UplinkPort | None = None  # gateway, coordinator, outsider
     flash: Flash | None = None  # gateway
+    read_presigned_announces: Callable[[int, int], bytes] | None = None  # gateway
     endpoint: EndpointPorts | None = None  # handheld, coordinator, outsider
     is_call_sign_public: bool = False  # handheld, coordinator
     log_alerts: Callable[[set[str]], None] | None = None  # Gets the texts of all alerts after each change.

@@ -129,6 +129,13 @@ def load_roster(path: Path, authority_public_key: bytes) -> Roster:
         raise InputError(f"{path}: {error}") from error
 
 
+def read_presigned_announces(layout: NodeLayout, offset: int, size_bytes: int) -> bytes:
+    """Return nothing if the file is missing or unreadable. The gateway then asks its handhelds."""
+    with suppress(OSError), layout.announces.open("rb") as file:
+        return os.pread(file.fileno(), size_bytes, offset)
+    return b""
+
+
 def provision_node(
     directory: Path,
     config: NodeConfig,

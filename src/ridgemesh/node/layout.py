@@ -17,6 +17,7 @@ class NodeLayout:
         self.group_secret = directory / "group.key"
         self.authority_key = directory / "authority.pub"
         self.roster = directory / "roster.bin"
+        self.announces = directory / "announces.bin"  # Optional, on a gateway.
         self.api_token = directory / "api.token"
         # Written by the running node.
         self.api_port = directory / "api.port"

@@ -26,6 +26,7 @@ from ridgemesh.crypto.roster_changes import (
     sign_command_key,
     sign_roster,
 )
+from ridgemesh.gateway.paths.announce_store import presign_announces
 from ridgemesh.node.config import NodeConfig
 from ridgemesh.node.config_file import parse_shared_config
 from ridgemesh.node.directory import DistrictCredentials, format_node_files, load_roster, lock_directory
@@ -241,6 +242,13 @@ class District:
             derive_group_secret(authority),
             epoch,
         )
+        announces = presign_announces(
+            {
+                member.short_address: identities[member]
+                for member in identities
+                if member.role is Role.HANDHELD
+            }
+        )
         directories = {}
         for member, identity in identities.items():
             directory = directories[member] = self._select_directory(member)
@@ -249,6 +257,8 @@ class District:
             for path, data in format_node_files(layout, configs[member.role], identity, credentials).items():
                 if path != layout.roster or not _link_roster(path, staged.roster):
                     create_private_file(path, data)
+            if member.role is Role.GATEWAY:
+                create_private_file(layout.announces, announces)
         os.sync()  # One flush instead of two for each file.
         return directories
 

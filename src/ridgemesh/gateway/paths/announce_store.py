@@ -1,12 +1,15 @@
 """Handhelds' signed announces on flash. A lost one costs airtime, never correctness."""
 
 import struct
+from collections.abc import Callable, Mapping
 from contextlib import suppress
 from typing import NamedTuple
 
-from ridgemesh.backbone.announce import Announce, assemble_announce, encode_app_data
+from ridgemesh.backbone.announce import Announce, assemble_announce, create_announce, encode_app_data
 from ridgemesh.core.errors import StorageError
 from ridgemesh.core.ports import Flash
+from ridgemesh.core.sizes import SIGNATURE_BYTES
+from ridgemesh.crypto.identity import Identity
 from ridgemesh.crypto.roster import Member
 from ridgemesh.gateway.whitelist.journal import (
     CHECKSUM_BYTES,
@@ -17,6 +20,7 @@ from ridgemesh.gateway.whitelist.journal import (
 
 ANNOUNCES_END_OFFSET = 951_600  # The copies of SOS alerts follow.
 
+_PRESIGNED_TIME_S = 0  # A handheld's own announces count from 1, so each supersedes the presigned one.
 _SLOT = struct.Struct(">8sI?64s")  # address prefix, then a `StoredAnnounce`
 _SLOT_BYTES = _SLOT.size + CHECKSUM_BYTES
 _SLOT_COUNT = (ANNOUNCES_END_OFFSET - JOURNAL_END_OFFSET) // _SLOT_BYTES
@@ -31,6 +35,10 @@ class StoredAnnounce(NamedTuple):
     is_published: bool  # A gateway has sent it for rebroadcast, so downstream hubs know the destination.
     signature: bytes
 
+    @property
+    def is_presigned(self) -> bool:
+        return self.emission_time_s == _PRESIGNED_TIME_S
+
     def to_announce(self, member: Member) -> Announce:
         """Include the call sign only if the signature covers it, which is how a handheld opts in."""
         fields = member.public_key, self.emission_time_s, self.signature
@@ -42,6 +50,16 @@ class StoredAnnounce(NamedTuple):
         )
 
 
+def presign_announces(identities: Mapping[int, Identity]) -> bytes:
+    """Return an anonymous announce's signature at the index of each short address, and zeros elsewhere."""
+    return b"".join(
+        create_announce(identities[address], _PRESIGNED_TIME_S).signature
+        if address in identities
+        else bytes(SIGNATURE_BYTES)
+        for address in range(max(identities, default=0) + 1)
+    )
+
+
 def _list_offsets(member: Member) -> list[int]:
     """Return the slots that may hold the announce. Up to `_SLOT_COUNT` members, each gets its first."""
     indexes = range(member.short_address, member.short_address + _WAY_COUNT)
@@ -51,7 +69,9 @@ def _list_offsets(member: Member) -> list[int]:
 class AnnounceStore:
     """A cache by short address, with linear probing. Writes become durable with the journal's next sync."""
 
-    def __init__(self, flash: Flash) -> None:
+    def __init__(self, flash: Flash, read_presigned: Callable[[int, int], bytes] | None = None) -> None:
+        """`read_presigned(offset, size_bytes)` returns a part of the result of `presign_announces`."""
+        self._read_presigned = read_presigned
         self.written_bytes = 0
         self._flash = flash
 
@@ -67,6 +87,15 @@ class AnnounceStore:
             if stored is None or stored < announce:
                 self._flash.write(offset, append_checksum(_SLOT.pack(member.address, *announce)))
                 self.written_bytes += _SLOT_BYTES
+
+    def save_presigned_announce(self, member: Member) -> None:
+        """Store the announce from `presign_announces`, if it is valid and no other is stored."""
+        offset = member.short_address * SIGNATURE_BYTES
+        signature = self._read_presigned(offset, SIGNATURE_BYTES) if self._read_presigned else b""
+        if any(signature) and self.load_announce(member) is None:
+            announce = StoredAnnounce(_PRESIGNED_TIME_S, False, signature)
+            if announce.to_announce(member).is_valid():
+                self.save_announce(member, announce)
 
     def _find_slot(self, member: Member) -> tuple[int, StoredAnnounce | None]:
         """Return the offset and announce of `member`, or else the offset at which to store one."""

@@ -8,7 +8,8 @@ path's owner, so one packet finds that gateway however many there are.
 An answered probe leads from any state to CONFIRMED. Without one, the gateway replays the stored announce,
 probes again, and only then asks the handheld for a new announce, which leads back to ANNOUNCE_DUE.
 An announce that no gateway has sent yet waits in PUBLISH_DUE instead, for a slot of the `AnnouncePacer`,
-unless `DeferredPublication` is enabled.
+unless `DeferredPublication` is enabled. Until a handheld's first announce, the one that was signed at its
+provisioning serves as the stored one.
 """
 
 import math
@@ -40,6 +41,7 @@ IDLE_HOLDOFF_S = 900.0
 # So few handhelds without a path are no mass power-on. Every copy of their announces may have been lost.
 SHORT_HOLDOFF_S = 45.0
 _SHORT_HOLDOFF_COUNT_MAX = 4
+_PRESIGNED_HOLDOFF_S = 20.0  # On a quiet channel, the handheld's own announce arrives within this time.
 
 _PROBES_PER_SWEEP_MAX = 100
 _REPROBE_SWEEPS = 16  # How often a path that is missing, or owned by another gateway, is probed.
@@ -213,11 +215,19 @@ class PathStateMachine:
             if not entry.request_count:
                 self._check_boot_announce(handheld, announce, reply.instance_id, now_s)
             suffix = b"" if entry.request_count else _BOOT_FLAG + reply.instance_id
+            is_confirmed = entry.path_state == PathState.CONFIRMED
+            is_redundant = is_confirmed and self._is_announce_redundant(handheld, announce)
             self._replicate_announce(handheld, announce, now_s, suffix)
             if not entry.request_count and self._publication.claim_announce(handheld):
                 self._pacer.request_slot()
-            else:
+            elif not is_redundant:
                 self._set_state(handheld.address, entry, self._select_due_state(announce), now_s)
+
+    def _is_announce_redundant(self, handheld: Member, announce: StoredAnnounce) -> bool:
+        """Return whether `announce` has no call sign, and follows a published presigned one."""
+        stored = self._store.load_announce(handheld)
+        is_presigned_public = stored is not None and stored.is_presigned and stored.is_published
+        return is_presigned_public and not announce.to_announce(handheld).app_data
 
     def receive_announce_copy(
         self, handheld: Member, entry: LocalEntry | None, content: bytes, now_s: float
@@ -275,6 +285,9 @@ class PathStateMachine:
             handheld = self._channel.roster.find_member(address)
             if handheld is None:
                 continue  # Revoked since the entry was stored.
+            is_unanswered = entry.path_state == PathState.PROBE_SENT
+            if is_unanswered and self._get_request_age_s(handheld, now_s) >= _PRESIGNED_HOLDOFF_S:
+                self._store.save_presigned_announce(handheld)
             state = self._get_next_state(handheld, entry, is_reprobe_due)
             if state in (PathState.PROBE_DUE, PathState.REPROBE_DUE) and probe_count < _PROBES_PER_SWEEP_MAX:
                 probe_count += 1
@@ -327,12 +340,15 @@ class PathStateMachine:
     def _is_request_due(self, handheld: Member, entry: LocalEntry, now_s: float) -> bool:
         if self._is_waiting(entry, now_s):
             return False
-        age_s = self._cache.get_age_s(
-            HandheldAttribute.ANNOUNCE_REQUEST, handheld.short_address, now_s, math.inf
-        )
+        age_s = self._get_request_age_s(handheld, now_s)
         if entry.request_count and age_s < _REQUEST_BACKOFF_S * 2 ** (entry.request_count - 1):
             return False
         return _is_urgent(entry) or not (age_s < self._holdoff_s or self._attachments.is_radio_congested())
+
+    def _get_request_age_s(self, handheld: Member, now_s: float) -> float:
+        """Return the time since the last request for its announce, or else since its first packet."""
+        attribute = HandheldAttribute.ANNOUNCE_REQUEST
+        return self._cache.get_age_s(attribute, handheld.short_address, now_s, math.inf)
 
     def _request_announce(self, handheld: Member, entry: LocalEntry, now_s: float) -> None:
         # A relay that has just failed over would take an identical request for a duplicate.
@@ -411,6 +427,8 @@ class PathStateMachine:
         self, handheld: Member, announce: StoredAnnounce, instance_id: bytes, now_s: float
     ) -> None:
         stored = self._store.load_announce(handheld)
+        if stored and stored.is_presigned:
+            return  # It shows no earlier boot.
         if stored and stored.emission_time_s != announce.emission_time_s:
             self._record_restart(handheld.short_address, announce.emission_time_s, now_s)
         elif stored and instance_id:  # Another copy may have signed the same announce.
