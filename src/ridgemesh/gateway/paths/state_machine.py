@@ -161,16 +161,21 @@ class PathStateMachine:
         self.prioritize_path(address, entry, now_s)
 
     def record_reverse_path(self, address: bytes, now_s: float) -> None:
-        """Become the one gateway that sends the handheld's proofs: another would consume the hub's entry."""
+        """Become the one gateway that sends the handheld's proofs: another would consume the hub's entry.
+
+        Nothing acknowledges the message to the peers, so each admitted packet repeats it.
+        """
         channel, entry = self._channel, self._whitelist.get_local(address)
-        if entry and not entry.has_reverse_path and (handheld := channel.roster.find_member(address)):
-            entry.has_reverse_path = True
-            self._whitelist.update_entry(EntryKind.LOCAL, address, entry, now_s)
+        if entry and (handheld := channel.roster.find_member(address)):
+            if not entry.has_reverse_path:
+                entry.has_reverse_path = True
+                self._whitelist.update_entry(EntryKind.LOCAL, address, entry, now_s)
             self._send_message(channel.list_peers(), MessageType.PATH_TAKEN, handheld, b"", now_s)
 
     def remove_reverse_path(self, address: bytes, entry: LocalEntry, now_s: float) -> None:
-        entry.has_reverse_path = False
-        self._whitelist.update_entry(EntryKind.LOCAL, address, entry, now_s)
+        if entry.has_reverse_path:
+            entry.has_reverse_path = False
+            self._whitelist.update_entry(EntryKind.LOCAL, address, entry, now_s)
 
     def receive_probe(self, address: bytes, entry: LocalEntry, probe: Stamp, now_s: float) -> None:
         """Answer a probe. It needs no replay window, because the prober checks its nonce in the answer."""
