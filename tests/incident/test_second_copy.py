@@ -195,27 +195,34 @@ def test_fragments_with_a_gap_form_no_entry(received):
     assert list(filter(None, (commits.assemble_entry(1, fragment) for fragment in fragments))) == [b"a0a1a2"]
 
 
-def test_restarted_coordinator_waits_for_a_peer_that_was_slow_but_only_once_if_it_is_off():
+def submit_after_restart(simulation, timeout_s=60):
+    """Return the id of the first coordinator's order, once its request would return."""
+    base = simulation.coordinators[0]
+    simulation.restart_node(base)
+    order_id = submit_message(base, simulation.handhelds[0].address, "Return")
+    simulation.wait_until(lambda: not base.node.replica.commits.list_pending_keys(), timeout_s)
+    return order_id
+
+
+def test_restarted_coordinator_waits_for_a_peer_that_was_slow_also_after_it_was_off():
     simulation = create_command_district(startup_s=0)
-    (base, peer), handheld = simulation.coordinators, simulation.handhelds[0]
+    base, peer = simulation.coordinators
     simulation.wait_until(lambda: peer.node)
     delay_log_messages(simulation, peer, 9)
     simulation.advance_time(120)
-
-    def submit_after_restart(timeout_s):
-        simulation.crash_node(base)
-        simulation.restart_node(base)
-        order_id = submit_message(base, handheld.address, "Return")
-        simulation.wait_until(lambda: not base.node.replica.commits.list_pending_keys(), timeout_s)
-        return order_id
-
-    assert peer.store.has_outbox_message(submit_after_restart(60))
+    simulation.crash_node(base)
+    assert peer.store.has_outbox_message(submit_after_restart(simulation))
     simulation.crash_node(peer)
-    for timeout_s in 60, 10:
-        submit_after_restart(timeout_s)
+    for timeout_s in 60, 35:
+        simulation.crash_node(base)
+        submit_after_restart(simulation, timeout_s)
+    simulation.crash_node(base)
+    simulation.restart_node(peer)
+    delay_log_messages(simulation, peer, 9)
+    simulation.advance_time(70)
+    assert peer.store.has_outbox_message(submit_after_restart(simulation))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an unmeasured slow peer counts as absent")
 def test_restarted_coordinator_waits_for_a_slow_peer_that_it_has_not_measured():
     simulation = create_command_district()
     (base, peer), handheld = simulation.coordinators, simulation.handhelds[0]
@@ -225,3 +232,31 @@ def test_restarted_coordinator_waits_for_a_slow_peer_that_it_has_not_measured():
     order_id = submit_message(base, handheld.address, "Return")
     simulation.wait_until(lambda: not base.node.replica.commits.list_pending_keys())
     assert peer.store.has_outbox_message(order_id)
+
+
+def test_restarted_coordinator_waits_for_a_slow_peer_if_the_fast_one_stops():
+    simulation = create_command_district(3)
+    base, fast_peer, slow_peer = simulation.coordinators
+    simulation.crash_node(base, "empty")
+    delay_log_messages(simulation, slow_peer, 18)  # A first reply takes three round trips of 6 s.
+    simulation.advance_time(7)
+    simulation.restart_node(base)
+    simulation.wait_until(lambda: base.node.replica.commits.online_peers)
+    simulation.advance_time(3)
+    simulation.crash_node(fast_peer)
+    order_id = submit_message(base, simulation.handhelds[0].address, "Return")
+    simulation.wait_until(lambda: not base.node.replica.commits.list_pending_keys())
+    assert slow_peer.store.has_outbox_message(order_id)
+
+
+def test_lone_coordinator_whose_uplink_keeps_reconnecting_confirms_an_order():
+    simulation = create_command_district()
+    base, peer = simulation.coordinators
+    for node in base, peer:
+        simulation.crash_node(node)
+    simulation.restart_node(base)
+    submit_message(base, simulation.handhelds[0].address, "Return")
+    for _ in range(3):
+        simulation.advance_time(20)
+        simulation.apply_event("uplink_outage", node=base.name, duration_s=1)
+    simulation.wait_until(lambda: not base.node.replica.commits.list_pending_keys(), 15)

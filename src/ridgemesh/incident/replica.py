@@ -60,6 +60,7 @@ _SLOW_REPLY_TIMEOUT_S_MAX = 45.0
 # The slowest peer's round trip is stored for the next join, whose first reply takes three, and a margin.
 _PEER_ROUND_TRIP_COUNT = 4
 _FIRST_REPLY_TIME_S_MAX = 32.0  # With a round trip of 10 s.
+_FIRST_REPLY_WAIT_S_MAX = 2 * _FIRST_REPLY_TIME_S_MAX  # In all, while the uplink keeps reconnecting.
 
 
 class ReplicaState(StrEnum):
@@ -114,7 +115,8 @@ class Replica:
         self._recent_bodies: deque[bytes] = deque(maxlen=_RECENT_BODY_COUNT)
         self._announce_at_s = math.inf
         self._errors = _ErrorRecorder()
-        self._ready_at_s = -math.inf
+        self._ready_at_s = self._first_reply_deadline_s = self._first_reply_limit_s = -math.inf
+        self._heard_peers: set[int] = set()  # Since the last registration.
         self._connected_at_s = self._slow_reply_deadline_s = now_s
         self._stored_round_trip_s = context.store.get_counter(PEER_ROUND_TRIP_COUNTER)
         self._start_join(_UPLINK_TIMEOUT_S, now_s)
@@ -189,6 +191,10 @@ class Replica:
 
     def handle_uplink_ready(self, now_s: float) -> None:
         self._ready_at_s = now_s
+        self._heard_peers.clear()
+        if now_s >= self._first_reply_deadline_s:
+            self._first_reply_limit_s = now_s + _FIRST_REPLY_WAIT_S_MAX
+        self._first_reply_deadline_s = min(now_s + _FIRST_REPLY_TIME_S_MAX, self._first_reply_limit_s)
         timeout_s = _REPLY_ROUND_TRIP_COUNT * (now_s - self._connected_at_s)
         if self._stored_round_trip_s:
             timeout_s = max(timeout_s, _PEER_ROUND_TRIP_COUNT * (self._stored_round_trip_s + 0.5))
@@ -206,6 +212,7 @@ class Replica:
             return
         peer, has_own_change = sender.short_address, self._change_count != self._log.change_count
         self._detect_pause(now_s)
+        self._heard_peers.add(peer)
         self.commits.record_peer(peer, now_s)
         with self._errors:
             match message := parse_message(content):
@@ -312,11 +319,17 @@ class Replica:
 
     def _is_first_reply_possible(self, now_s: float) -> bool:
         """Return whether no peer has answered, and one on the slowest supported uplink still can."""
-        is_early = now_s < self._ready_at_s + _FIRST_REPLY_TIME_S_MAX
+        is_early = now_s < self._first_reply_deadline_s
         return is_early and self._heard_at_s == -math.inf and bool(self._list_peers())
 
     def _is_awaiting_peers(self) -> bool:
-        """Return whether an online peer may not have had the time to answer yet."""
+        """Return whether an online peer may not have had the time to answer yet.
+
+        No earlier measurement shortens the wait, because a peer may have started or become slow since.
+        """
+        is_first_reply_due = self._active_at_s >= self._first_reply_deadline_s
+        if not (is_first_reply_due or self._heard_peers.issuperset(self._list_peers())):
+            return True
         is_early = self._active_at_s < self._slow_reply_deadline_s
         return bool(self._awaited_peers or (is_early and self._list_peers()))
 
