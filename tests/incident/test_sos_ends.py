@@ -13,6 +13,7 @@ from ridgemesh.crypto.envelope import Label
 from ridgemesh.crypto.roster import Role
 from ridgemesh.daemon.feeds.cot_feed import CotFeed
 from ridgemesh.daemon.feeds.sources import FeedArbiter
+from ridgemesh.gateway.alert_cache import ALERT_COUNT_MAX
 from ridgemesh.incident.alert_backup import compute_end_id
 from ridgemesh.incident.log_entries import MessageEntry
 from ridgemesh.incident.sos import SOS_EXPIRY_S, SosService
@@ -60,14 +61,17 @@ def list_states(endpoint):
     return [alert.state for alert in SosService(endpoint.messenger).list_alerts()]
 
 
+def create_notice_entry(messenger, sender, kind, index):
+    utc_s = messenger.context.get_utc_s()
+    plaintext = encode_record(MessageRecord(int(utc_s), index, True, Notice(kind, index.to_bytes(6))))
+    copies = [(messenger.context.random.randbytes(32), COMMAND_RECIPIENT)]
+    return MessageEntry(sender, copies, plaintext, utc_s).encode()
+
+
 def add_cancelled_alerts(messenger, sender, alert_count):
-    utc_s, bodies = messenger.context.get_utc_s(), []
-    for index in range(alert_count):
-        for kind in NoticeKind.SOS, NoticeKind.SOS_CANCEL:
-            plaintext = encode_record(MessageRecord(int(utc_s), index, True, Notice(kind, index.to_bytes(6))))
-            copies = [(messenger.context.random.randbytes(32), COMMAND_RECIPIENT)]
-            bodies.append(MessageEntry(sender, copies, plaintext, utc_s).encode())
-    messenger.log.merge_entries(bodies, utc_s, 0)
+    kinds = NoticeKind.SOS, NoticeKind.SOS_CANCEL
+    bodies = [create_notice_entry(messenger, sender, kind, i) for i in range(alert_count) for kind in kinds]
+    messenger.log.merge_entries(bodies, messenger.context.get_utc_s(), 0)
 
 
 def start_next_shift(simulation):
@@ -327,3 +331,72 @@ def test_handheld_of_another_team_learns_of_the_closure_of_a_destroyed_radios_so
     rig.call_service(rig.base, SosService.close_alert, notice_id)
     rig.network.advance_time(1800)
     assert list_states(rig.neighbors[0]) == ["closed"]
+
+
+def end_alert_while_a_gateway_is_off(simulation):
+    """The second gateway keeps the copy of an SOS that is cancelled."""
+    sender = simulation.handhelds[0]
+    notice_id = raise_alert(simulation, sender)
+    simulation.crash_node(simulation.gateways[1])
+    call_node(sender, SosService(sender.node.messenger).cancel_alert, notice_id)
+    simulation.advance_time(300)
+
+
+def test_end_has_a_copy_after_many_earlier_alerts():
+    simulation = create_day_shift(gateway_count=2)
+    day = simulation.coordinators[0]
+    add_cancelled_alerts(day.node.messenger, simulation.handhelds[1].address, 2 * ALERT_COUNT_MAX)
+    end_alert_while_a_gateway_is_off(simulation)
+    simulation.crash_node(day)
+    simulation.restart_node(simulation.gateways[1])
+    assert start_next_shift(simulation) == ["cancelled"]
+
+
+def test_ends_do_not_evict_the_copy_of_an_active_sos():
+    simulation = create_day_shift()
+    day, (casualty, other) = simulation.coordinators[0], simulation.handhelds
+    notice_id = raise_alert(simulation, casualty)
+    cache = simulation.gateways[0].node.boundary._alerts
+    for index in range(ALERT_COUNT_MAX + 5):
+        for kind in NoticeKind.SOS, NoticeKind.SOS_CANCEL:
+            entry = create_notice_entry(day.node.messenger, other.address, kind, index)
+            day.node.messenger.merge_entries([entry])
+            day.node.messenger.alert_notice_count += 1  # As for a notice that it receives itself.
+            day.host.schedule_timer()
+            simulation.advance_time(0.2)
+            assert any(copy.content.startswith(notice_id) for copy in cache._read_copies())
+    assert len(list(cache._read_copies())) >= ALERT_COUNT_MAX - 1
+
+
+@pytest.mark.parametrize(
+    "revoked_index",
+    [
+        2,
+        pytest.param(
+            0,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="a revoked coordinator could have forged the end"
+            ),
+        ),
+    ],
+    ids=["another", "only_witness"],
+)
+def test_ended_sos_stays_ended_after_a_coordinator_is_revoked(revoked_index):
+    simulation = create_day_shift(coordinator_count=3, gateway_count=2)
+    day, night, spare = simulation.coordinators
+    simulation.crash_node(spare)
+    end_alert_while_a_gateway_is_off(simulation)
+    if revoked_index:
+        revoke_node(simulation, spare, publisher=day)
+        simulation.advance_time(600)
+    for node in day, *simulation.handhelds:
+        simulation.crash_node(node)
+    simulation.restart_node(night)
+    if not revoked_index:
+        revoke_node(simulation, day, publisher=night)
+    simulation.crash_node(night)
+    simulation.restart_node(night)
+    simulation.advance_time(60)
+    simulation.restart_node(simulation.gateways[1])
+    simulation.advance_time(400)
+    assert list_states(night.node) == ["cancelled"]

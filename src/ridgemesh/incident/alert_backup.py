@@ -95,6 +95,7 @@ class AlertBackup:
         # For each alert that gateways may hold, how many removals are still to be sent once it has ended.
         self._removal_counts: dict[bytes, int] = {}
         self._end_bodies: OrderedDict[bytes, bytes] = OrderedDict()  # From gateways, by notice id.
+        self._evicted_end_ids: set[bytes] = set()  # Notice ids. Their ends have made room for newer entries.
 
     def handle_uplink_ready(self, now_s: float) -> None:
         self._request_due_s = self._refresh_due_s = now_s
@@ -146,10 +147,16 @@ class AlertBackup:
         if notice.kind is NoticeKind.SOS and copy_id == notice_id:
             self._replica.merge_entries(list(filter(None, [self._end_bodies.get(notice_id), body])))
             self._removal_counts[notice_id] = _REMOVAL_COUNT
-        elif notice.kind in _END_KINDS and is_newest_key and copy_id == compute_end_id(notice_id):
+        elif notice.kind not in _END_KINDS or copy_id != compute_end_id(notice_id):
+            return
+        elif is_newest_key:
             insert_bounded(self._end_bodies, notice_id, body, ALERT_COUNT_MAX)
             if notice_id in self._removal_counts:
                 self._replica.merge_entries([body])
+        else:  # The next update replaces it with this log's end, under the newest key.
+            with suppress(NotFoundError):
+                if SosService(self._messenger).get_alert(notice_id).end:
+                    self._removal_counts[notice_id] = _REMOVAL_COUNT
 
     def _send_end(self, notice_id: bytes, now_s: float) -> None:
         """Store the end of an SOS, because a gateway that is off now will return with its copy."""
@@ -159,19 +166,29 @@ class AlertBackup:
                     envelope = key.encrypt_envelope(body, Label.PROMPT)
                     self._send_datagram(compute_end_id(notice_id) + envelope, now_s)
 
-    def _has_slots_for_ends(self, active_count: int) -> bool:
-        """An end must not evict the copy of an active SOS."""
+    def _evict_oldest_ends(self, free_count: int, now_s: float) -> None:
+        """Keep `free_count` ends, because a full gateway could evict the copy of an active SOS instead."""
         oldest_s = self._context.clock.get_steady_s() - _END_AGE_S_MAX
-        return active_count + len(list_ended_alert_ids(self._context.store, oldest_s)) <= ALERT_COUNT_MAX // 2
+        end_times_s = {}
+        if len(list_ended_alert_ids(self._context.store, oldest_s)) > free_count:
+            for alert in SosService(self._messenger).list_ended_alerts(_END_AGE_S_MAX):
+                assert alert.end is not None
+                end_times_s[get_notice(alert.message).notice_id] = get_steady_time_s(alert.end)
+        evicted_ids = sorted(end_times_s, key=lambda notice_id: -end_times_s[notice_id])[free_count:]
+        for notice_id in evicted_ids:
+            if notice_id not in self._evicted_end_ids:
+                self._send_datagram(compute_end_id(notice_id), now_s)
+        self._evicted_end_ids = set(evicted_ids)
 
     def _update_gateways(self, is_refresh_due: bool, now_s: float) -> None:
         """Send the changes since the last call, or everything if `is_refresh_due`."""
         bodies = self._read_alert_entries()
+        self._evict_oldest_ends(ALERT_COUNT_MAX - len(bodies), now_s)
         for notice_id, count in list(self._removal_counts.items()):
             if notice_id not in bodies and (is_refresh_due or count == _REMOVAL_COUNT):
                 self._send_datagram(notice_id, now_s)
                 self._removal_counts[notice_id] = count - 1
-                if self._has_slots_for_ends(len(bodies)):
+                if notice_id not in self._evicted_end_ids:
                     with suppress(NotFoundError):  # The log may have rejected a gateway's copy.
                         self._send_end(notice_id, now_s)
         self._removal_counts = {key: count for key, count in self._removal_counts.items() if count}
