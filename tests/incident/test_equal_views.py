@@ -114,6 +114,8 @@ def read_views(endpoint):
         "orders": {
             message.message_id: (message.status, message.proof) for message in orders if message.is_shared
         },
+        "resent": {m.message_id for m in orders if m.is_shared and store.find_replacement(m)}
+        & {message.message_id for message in orders if message.status is MessageStatus.FAILED},
         "alerts": {get_notice(a.message).notice_id: a.state for a in SosService(messenger).list_alerts()},
         "groups": [(get_notice(group.message), *group[1:]) for group in groups],
         "answers": [

@@ -347,3 +347,32 @@ def test_timeline_names_the_members_of_a_team_from_before_a_roster_merge(rig):
         rig.day.database, Incident(b"", "Search", 0, address, None, None, None), rig.roster, address
     )
     assert [event.text for event in timeline.generate_events()][1:] == ["Hasty (member-2, member-3)"]
+
+
+def list_unreplaced_ids(coordinator):
+    failures = coordinator.store.select_outbox("WHERE status = 'failed'")
+    return {message.message_id for message in failures if not coordinator.store.find_replacement(message)}
+
+
+@pytest.mark.parametrize("clock_error_s", [0, -3600])
+@pytest.mark.parametrize("is_callout", [False, True])
+def test_coordinators_agree_on_which_concurrent_resend_is_the_last(rig, is_callout, clock_error_s):
+    rig.alpha.is_online = False
+    if is_callout:
+        rig.send_callout(rig.day, expiry_s=30)
+    else:
+        rig.day.send_message(rig.alpha, "Return", expiry_s=30)
+    rig.advance_time(60)
+    exchange_logs(rig.day, rig.night)
+    (original_id,) = list_unreplaced_ids(rig.day)
+    rig.night.clock_error_s = clock_error_s
+    for coordinator in rig.day, rig.night:
+        resend_message(coordinator.messenger, coordinator.store.get_outbox_message(original_id), rig.now_s)
+    for coordinator in rig.day, rig.night, rig.night:
+        rig.advance_time(60)
+        exchange_logs(rig.day, rig.night)
+        (last_id,) = list_unreplaced_ids(rig.day)
+        assert list_unreplaced_ids(rig.night) == {last_id} != {original_id}
+        last = coordinator.store.get_outbox_message(last_id)
+        resend = resend_message(coordinator.messenger, last, rig.now_s)
+        assert resend.status == "pending" and resend_message(coordinator.messenger, last, rig.now_s) == resend

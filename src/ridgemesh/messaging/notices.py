@@ -60,7 +60,10 @@ def resend_message(messenger: Messenger, message: OutboxMessage, now_s: float) -
         raise InputError("a position report cannot be resent; send the current location")
     if message.content == LOST_MESSAGE_TEXT:
         raise InputError("the text of this message was lost to database damage; write it again")
-    if replacement := messenger.store.find_replacement(message):
+    # After a clock was set back, the last resend can precede an earlier one in the order of replacements.
+    last_copy = max([message, *messenger.store.list_other_copies(message)], key=lambda copy: copy.row_id)
+    replacement = messenger.store.find_replacement(message)
+    if replacement and (replacement.status is not MessageStatus.FAILED or last_copy is not message):
         return replacement
     if isinstance(message.content, Notice):
         return resend_notice(messenger, message, [message.recipient], now_s)[0]
@@ -71,7 +74,7 @@ def resend_message(messenger: Messenger, message: OutboxMessage, now_s: float) -
         expiry_s=_get_lifetime_s(message),
         is_emergency=message.is_emergency,
         is_direct=is_direct_transfer(messenger.store.get_plaintext(message.message_id)),
-        idempotency_key=get_resend_key(message),
+        idempotency_key=get_resend_key(last_copy),  # No resend has this key yet.
         is_private=not message.is_shared,
         original=message,
     )

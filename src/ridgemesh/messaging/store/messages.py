@@ -215,6 +215,17 @@ class MessageStore:
 
     def find_replacement(self, message: OutboxMessage) -> OutboxMessage | None:
         """Return the message that was created by resending `message`, here or by another coordinator."""
+        order = _get_resend_order(message)
+        for copy in self.list_other_copies(message):
+            if copy.status is not MessageStatus.FAILED or _get_resend_order(copy) > order:
+                return copy
+        return None
+
+    def list_other_copies(self, message: OutboxMessage) -> list[OutboxMessage]:
+        """Return the original and the resends of `message` in the order of their rows, the failed ones last.
+
+        For a private text, that is only its own resend.
+        """
         content = message.content
         values: tuple[object, ...]
         if isinstance(content, Notice):
@@ -222,14 +233,10 @@ class MessageStore:
         elif message.is_shared and message.order_key is not None:
             clause, values = "order_key = ?", (message.order_key,)
         else:
-            return self.find_by_idempotency_key(get_resend_key(message))
+            return list(filter(None, [self.find_by_idempotency_key(get_resend_key(message))]))
         clause = f"WHERE {clause} AND +recipient = ? AND +row_id != ? ORDER BY status = 'failed', +row_id"
-        for copy in self.select_outbox(clause, *values, message.recipient, message.row_id):
-            # The incident log adds rows in any order, and a wall clock can be set back.
-            is_later = copy.status is not MessageStatus.FAILED or copy.row_id > message.row_id
-            if is_later and copy.content == content:
-                return copy
-        return None
+        copies = self.select_outbox(clause, *values, message.recipient, message.row_id)
+        return [copy for copy in copies if copy.content == content]
 
     def list_pending_messages(self, includes_shared: bool = True) -> list[tuple[OutboxMessage, bool, bytes]]:
         """Return each pending message with its `is_lxmf` and `plaintext`, oldest first."""
@@ -522,6 +529,16 @@ def verify_row(row: sqlite3.Row) -> sqlite3.Row:
     if has_message_mismatch(*_get_checked_values(row)):
         raise DamagedRowError(row["row_id"])
     return row
+
+
+def _get_resend_order(message: OutboxMessage) -> tuple[bool, float, bytes]:
+    """Return a sort key that is equal at all coordinators, whose logs add the rows in any order.
+
+    By any clock, the original is first: it was saved within a second of its writing.
+    """
+    if not message.is_shared:
+        return False, message.row_id, b""
+    return abs(message.created_at_s - message.written_at_s) > 1, message.created_at_s, message.message_id
 
 
 def get_resend_key(message: OutboxMessage) -> str:
