@@ -219,6 +219,8 @@ def test_update_is_applied_only_after_it_is_stored():
         def save_roster(self, data):
             raise StorageError("disk is full")
 
+        map_unsaved_roster = save_roster
+
     simulation = create_district()
     relay = simulation.relays[0]
     relay.host.membership.store = FullDisk()

@@ -1,18 +1,28 @@
 """A revocation takes effect at a node that cannot save the roster."""
 
 from dataclasses import replace
+from mmap import mmap
 from unittest.mock import Mock
 
 import pytest
 from support.command import create_command_district, submit_message
-from support.membership import assert_text_is_delivered, boot_as, create_district, revoke_node
+from support.membership import (
+    assert_text_is_delivered,
+    boot_as,
+    create_addition,
+    create_district,
+    revoke_node,
+)
 
 from ridgemesh.core.errors import StorageError
-from ridgemesh.node.config import ModemAddress, NodeConfig
+from ridgemesh.crypto.roster import Role
+from ridgemesh.node.config import ModemAddress, NodeConfig, TcpAddress
 from ridgemesh.node.directory import load_node, provision_node
+from ridgemesh.node.spare_roster import SpareRosterFiles
 from ridgemesh.node.updates.membership_writer import MembershipWriter
 from ridgemesh.node.updates.updater import MembershipUpdater
 from ridgemesh.provisioning.update_file import encode_update_file, parse_update_file
+from ridgemesh.testbed.sim.authority import publish_changes
 
 
 @pytest.mark.parametrize("is_disk_full", [False, True])
@@ -41,14 +51,26 @@ class FullDisk:
         return Mock(side_effect=StorageError("disk is full")) if self.is_full else getattr(self.store, name)
 
 
-def boot_on_full_disk(simulation, node, directory):
+class FullDiskWithReserve(FullDisk):
+    """The space that the node has reserved is still writable."""
+
+    def reserve_roster_space(self):
+        self.store.reserve_roster_space()
+
+    def map_unsaved_roster(self, data):
+        return self.store.map_unsaved_roster(data)
+
+
+def boot_on_full_disk(simulation, node, directory, disk_type=FullDisk):
     district, identity = simulation.district, node.node.updater.identity
     update_file = parse_update_file(encode_update_file(district.authority, district.roster))
     credentials = update_file.unwrap_credentials(identity, node.host.membership.short_address)
     config = NodeConfig(node.host.role, ModemAddress("kiss+tcp", "127.0.0.1:1"))
+    if config.role is Role.GATEWAY:
+        config = replace(config, hubs=(TcpAddress("127.0.0.1", 1),))
     provision_node(directory, config, identity, credentials)
     membership = load_node(directory).membership
-    membership.store = FullDisk(membership.store)
+    membership.store = disk_type(membership.store)
     boot_as(node, identity, membership)
     return membership.store
 
@@ -102,8 +124,41 @@ def test_full_disk_on_the_path_cuts_off_only_the_revoked_handheld(name):
     assert lost.host.membership.key_epoch == 0
 
 
+@pytest.mark.parametrize("name", ["gateway0", "relay1"])
+def test_router_with_a_full_disk_accepts_additions_and_forwards_the_roster(tmp_path, name):
+    simulation = create_district()
+    router, (handheld, lost, _), (base,) = (
+        simulation.nodes[name],
+        simulation.handhelds,
+        simulation.coordinators,
+    )
+    disk = boot_on_full_disk(simulation, router, tmp_path / "node", FullDiskWithReserve)
+    publish_changes(simulation.district, base.host, create_addition(Role.HANDHELD))
+    revoke_node(simulation, lost)
+    simulation.advance_time(900)
+    expected = bytes(base.host.membership.roster)
+    assert bytes(handheld.host.membership.roster) == bytes(router.host.membership.roster) == expected
+    assert not router.node.updater.get_status()["is_saved"]
+    assert isinstance(router.host.membership.roster._data, mmap)
+
+    disk.is_full = False
+    simulation.advance_time(31)
+    assert (tmp_path / "node/roster.bin").read_bytes() == expected
+
+
+def test_failed_write_to_the_reserve_leaves_the_roster_in_use_intact(tmp_path):
+    files = SpareRosterFiles(tmp_path)
+    files.reserve_space(0)
+    first = files.map_data(b"first")
+    (tmp_path / "roster.spare-1").unlink()
+    for _ in range(2):
+        with pytest.raises(FileNotFoundError):
+            files.map_data(b"other")
+    assert first[:] == b"first"
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a roster exceeds a router's state budget")
-def test_relay_with_a_full_disk_passes_the_roster_on():
+def test_relay_whose_disk_refuses_every_write_passes_the_roster_on():
     simulation = create_district()
     simulation.relays[1].host.membership.store = FullDisk(None)
     revoke_node(simulation, simulation.handhelds[1])

@@ -29,6 +29,7 @@ from ridgemesh.node.files import (
 from ridgemesh.node.key_files import format_key, read_key_file
 from ridgemesh.node.layout import NodeLayout
 from ridgemesh.node.membership import Membership
+from ridgemesh.node.spare_roster import SpareRosterFiles
 
 _DISTRICT_KEY = struct.Struct(">32sHH")  # key, its epoch, oldest accepted epoch
 
@@ -76,11 +77,21 @@ class _DirectoryStore:
     """The `MembershipStore` of a node directory."""
 
     layout: NodeLayout
+    spare_files: SpareRosterFiles
 
     def save_roster(self, data: bytes) -> mmap.mmap:
         with convert_storage_errors(f"write {self.layout.roster}"):
             write_private_file(self.layout.roster, data)
             return _map_file(self.layout.roster)
+
+    def reserve_roster_space(self) -> None:
+        with convert_storage_errors(f"reserve space in {self.layout.state_directory}"):
+            self.layout.state_directory.mkdir(mode=0o700, exist_ok=True)
+            self.spare_files.reserve_space(self.layout.roster.stat().st_size)
+
+    def map_unsaved_roster(self, data: bytes) -> mmap.mmap:
+        with convert_storage_errors(f"write a roster to {self.layout.state_directory}"):
+            return self.spare_files.map_data(data)
 
     def save_district_key(self, key: bytes, epoch: int, base_epoch: int, key_ages: KeyAges = ()) -> None:
         data = _format_district_key(key, epoch, base_epoch)
@@ -227,7 +238,7 @@ def _load_membership(layout: NodeLayout, role: Role, identity: Identity, checks_
         group_secret,
         key_epoch,
         min(base_epoch, key_epoch),
-        _DirectoryStore(layout),
+        _DirectoryStore(layout, SpareRosterFiles(layout.state_directory)),
         is_key_age_known=base_epoch != UNKNOWN_EPOCH,
         key_ages=tuple(item for item in key_ages if item[0] <= key_epoch),
         # An early key or a restored roster: the revocations before the key are unknown.

@@ -17,6 +17,12 @@ class MembershipStore(Protocol):
     def save_roster(self, data: bytes) -> bytes | mmap:
         """Return a view of the stored `data`."""
 
+    def reserve_roster_space(self) -> None:
+        """Prepare for `map_unsaved_roster`, as far as the disk allows."""
+
+    def map_unsaved_roster(self, data: bytes) -> bytes | mmap:
+        """Return a view of `data` in the reserved space. A restart discards it."""
+
     def save_district_key(self, key: bytes, epoch: int, base_epoch: int, key_ages: KeyAges) -> None: ...
 
     def save_revocation(self, update: bytes) -> None:

@@ -6,6 +6,7 @@ earlier files, and catches up as if it had been off.
 
 import math
 from collections.abc import Callable
+from contextlib import suppress
 
 from ridgemesh.core.errors import StorageError
 from ridgemesh.crypto.key_chain import UNKNOWN_EPOCH
@@ -22,17 +23,18 @@ class MembershipWriter:
         self._membership = membership
         self._is_router = is_router
         self._pending_writes: dict[str, Callable[[MembershipStore], None]] = {}
+        self._reserve_roster_space()
 
     @property
     def is_saved(self) -> bool:
         return not self._pending_writes
 
     def replace_roster(self, data: bytes, now_s: float) -> None:
-        """A router raises `StorageError` unless it can store `data`, which would exceed its state budget."""
+        """A router raises `StorageError` unless `data` is on disk, because it exceeds the state budget."""
         roster, store = self._membership.roster, self._membership.store
         if store and self._is_router:
             try:
-                roster.replace_data(store.save_roster(data))
+                self._replace_mapped_roster(store, data)
             except StorageError as error:
                 self.error, self.is_roster_blocked = str(error), True
                 self.retry_due_s = min(self.retry_due_s, now_s + _RETRY_INTERVAL_S)
@@ -42,6 +44,22 @@ class MembershipWriter:
             roster.replace_data(data)
             self._pending_writes["roster"] = self._write_roster
         self.flush_writes(now_s)
+
+    def _replace_mapped_roster(self, store: MembershipStore, data: bytes) -> None:
+        roster = self._membership.roster
+        try:
+            roster.replace_data(store.save_roster(data))
+        except StorageError:
+            roster.replace_data(store.map_unsaved_roster(data))
+            self._pending_writes["roster"] = self._write_roster
+        else:
+            self._pending_writes.pop("roster", None)
+            self._reserve_roster_space()
+
+    def _reserve_roster_space(self) -> None:
+        if self._is_router and (store := self._membership.store):
+            with suppress(StorageError):
+                store.reserve_roster_space()
 
     def save_key(self, now_s: float) -> None:
         self._pending_writes["key"] = self._write_key
@@ -74,6 +92,7 @@ class MembershipWriter:
     def _write_roster(self, store: MembershipStore) -> None:
         roster = self._membership.roster
         roster.replace_data(store.save_roster(bytes(roster)))
+        self._reserve_roster_space()
 
     def _write_key(self, store: MembershipStore) -> None:
         membership = self._membership
