@@ -5,7 +5,13 @@ from random import Random
 
 import pytest
 from support.simulation import create_chain, create_simulation
-from support.traffic import assert_delivered, assert_two_way_contact, is_proven, reboot_nodes
+from support.traffic import (
+    assert_delivered,
+    assert_two_way_contact,
+    is_proven,
+    reboot_nodes,
+    wait_until_online,
+)
 
 RELAYS = [f"relay{index}" for index in range(4)]
 TOPOLOGIES = {
@@ -101,3 +107,54 @@ def test_gateway_that_joins_another_tree_still_reaches_handhelds_on_its_own_hub(
         for sender, recipient in (handheld, peer), (peer, handheld):
             message_id = sender.send_text(recipient.address, text)
             simulation.wait_until(partial(is_proven, sender, message_id), 120)
+
+
+def start_joined_gateway(seed, relays):
+    """gateway0 has a hub without a coordinator, and has joined gateway1, whose hub has the outsider."""
+    links = create_chain("gateway1", "gateway0", *relays, "handheld0")
+    simulation = create_simulation(seed, links=links, backbone={"announces_per_s": 0.1}, outsider_count=1)
+    isolated_backbone = simulation.add_hub()
+    simulation.runner.backbone.start_outage("gateway0")
+    simulation.advance_time(600)
+    assert simulation.gateways[0].node.radio.parent
+    assert_delivered(simulation, *simulation.handhelds, *simulation.outsiders)
+    return simulation, isolated_backbone
+
+
+def assert_order_and_reply_arrive(simulation, timeout_s):
+    (handheld,), (coordinator,) = simulation.handhelds, simulation.coordinators
+    sends = [
+        (peer, peer.send_text(handheld.address, "Return")) for peer in (coordinator, *simulation.outsiders)
+    ]
+    simulation.wait_until(lambda: all(is_proven(*send) for send in sends), timeout_s)
+
+
+@pytest.mark.parametrize("relays", [[], RELAYS[:1]])
+@pytest.mark.parametrize("disk", ["keep", "wipe"])
+def test_restarted_gateway_rejoins_the_other_tree_at_once(disk, relays, seed=1):
+    simulation, _ = start_joined_gateway(seed, relays)
+    reboot_nodes(simulation, simulation.gateways[:1], disk)
+    simulation.advance_time(20)
+    assert_order_and_reply_arrive(simulation, 60)
+
+
+def test_reconnected_gateway_stays_in_the_other_tree(seed=1):
+    simulation, isolated_backbone = start_joined_gateway(seed, [])
+    gateway = simulation.gateways[0]
+    isolated_backbone.start_outage(gateway.name)
+    simulation.advance_time(90)
+    assert gateway.get_node_status()["uplink"]["phase"] == "offline"
+    isolated_backbone.end_outage(gateway.name)
+    wait_until_online(simulation, gateway)
+    simulation.advance_time(10)
+    assert_order_and_reply_arrive(simulation, 30)
+
+
+def test_restarted_gateway_that_reaches_a_coordinator_is_a_root_at_once():
+    simulation = create_simulation(links=create_chain("gateway1", "gateway0", "handheld0"), startup_s=300)
+    gateway = simulation.gateways[0]
+    reboot_nodes(simulation, [gateway])
+    wait_until_online(simulation, gateway)
+    for _ in range(60):
+        simulation.advance_time(1)
+        assert not gateway.node.radio.parent

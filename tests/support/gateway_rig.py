@@ -171,6 +171,9 @@ class Gateway(HubClient):
     def create_radio(self, channel, queue_region, now_s):
         return self
 
+    def handle_uplink_ready(self, now_s):
+        pass
+
     def start_broadcast(self, payload, now_s):
         return False
 

@@ -92,7 +92,8 @@ class Boundary:
         self._identity = identity
         self._random = random
         self._peer_query_end_s = math.inf
-        self._received_s = self.coordinator_heard_s = now_s
+        self._received_s = now_s
+        self.coordinator_heard_s = -math.inf
         self._journal = Journal(flash, short_address, identity.private_key)
         self._announces = AnnounceStore(flash)
         self._boots = BootCounter(flash, now_s)
@@ -275,6 +276,7 @@ class Boundary:
         if self._node.updates:
             self._node.updates.handle_uplink_ready(now_s)
         self._replicator.handle_uplink_ready(now_s)
+        self._node.handle_uplink_ready(now_s)
         self._advance_phase(now_s)
 
     def _record_restart(self, handheld: int, emission_time_s: int, now_s: float) -> None:

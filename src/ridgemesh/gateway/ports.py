@@ -77,6 +77,8 @@ class NodePort(Protocol):
     def create_radio(self, channel: PeerChannel, queue_region: Region, now_s: float) -> RadioPort:
         """Called once. The radio reaches other gateways by `channel`, and borrows from the whitelist."""
 
+    def handle_uplink_ready(self, now_s: float) -> None: ...
+
     def start_broadcast(self, payload: bytes, now_s: float) -> bool:
         """Return whether the group message `payload` was admitted."""
 

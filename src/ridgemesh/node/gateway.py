@@ -47,6 +47,7 @@ class GatewayNode(RouterNode):
         self.boundary.channel.set_district_keys(self.updater.list_district_keys())
         self.updates = BackboneDistributor(self.updater, self.boundary.channel.session)
         self._report_due_s = now_s + GATEWAY_INTERVAL_S
+        self._command_assumption_end_s = now_s + _COMMAND_TIMEOUT_S
         self._transmitter = TransmitMonitor(self.radio, compute_time_scale(context.radio_parameters), now_s)
         self._retransmissions = RetransmissionLimiter(
             self.boundary.airtime_limits,
@@ -95,7 +96,21 @@ class GatewayNode(RouterNode):
 
     def receive_uplink_bytes(self, data: bytes, now_s: float) -> None:
         self.boundary.receive_uplink_bytes(data, now_s)
+        self._update_command_reach(now_s)
         self._close_revoked_uplink(now_s)
+
+    def handle_uplink_ready(self, now_s: float) -> None:
+        """Request an acknowledgement, without which this gateway prefers a tree that has a coordinator."""
+        if not self._is_command_confirmed(now_s):
+            self._forward_report(self._short_address, b"", now_s)
+
+    def _is_command_confirmed(self, now_s: float) -> bool:
+        return now_s < self.boundary.coordinator_heard_s + _COMMAND_TIMEOUT_S
+
+    def _update_command_reach(self, now_s: float) -> None:
+        self.radio.set_command_reach(
+            self._is_command_confirmed(now_s), now_s < self._command_assumption_end_s
+        )
 
     def _close_revoked_uplink(self, now_s: float) -> None:
         """The hub then routes no handheld's packets to this gateway."""
@@ -112,7 +127,7 @@ class GatewayNode(RouterNode):
         self.boundary.handle_timer(now_s)
         self._health.has_flash_failed = self.boundary.whitelist.has_flash_failed
         self.radio.set_uplink_degraded(self._health.has_flash_failed)
-        self.radio.set_command_reachable(now_s < self.boundary.coordinator_heard_s + _COMMAND_TIMEOUT_S)
+        self._update_command_reach(now_s)
         self.updates.handle_timer(now_s)
         if now_s >= self._report_due_s:
             self._send_report(now_s)

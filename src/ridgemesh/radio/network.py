@@ -263,8 +263,9 @@ class RadioNetwork:
         """With `is_degraded`, advertise a cost at which the nodes that can reach another tree prefer it."""
         self._get_relay_router().is_uplink_degraded = is_degraded
 
-    def set_command_reachable(self, is_reachable: bool) -> None:
-        self._get_relay_router().is_command_reachable = is_reachable
+    def set_command_reach(self, is_confirmed: bool, is_assumed: bool) -> None:
+        router = self._get_relay_router()
+        router.is_command_confirmed, router.is_command_reachable = is_confirmed, is_confirmed or is_assumed
 
     def has_route(self, short_address: int) -> bool:
         return self._get_relay_router().has_route(short_address)

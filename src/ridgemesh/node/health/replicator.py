@@ -33,7 +33,8 @@ class HealthReplicator:
         """Return the replies to `source`."""
         match self._roster.get_role(source):
             case Role.GATEWAY:
-                self.table.receive_message(source, message, now_s)
+                if message != source.to_bytes(2):  # Without a report, it only requests the acknowledgement.
+                    self.table.receive_message(source, message, now_s)
                 return [_REPORT_ACK] if message.startswith(source.to_bytes(2)) else []
             case Role.COORDINATOR if message == SNAPSHOT_REQUEST:
                 return self.table.encode_snapshot(now_s)

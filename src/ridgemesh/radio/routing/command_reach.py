@@ -34,10 +34,14 @@ class CommandReach:
         self._neighbors = neighbors
         self._mask = 0  # The relays whose last beacon had `NO_COMMAND_NONCE`.
         self._secondary_mask = 0  # Likewise for `SECONDARY_ROUTE_NONCE`.
+        self._claim_mask = 0  # Likewise for `reaches_command`.
         self._difference_start_s = math.inf
         self._has_alternative = False
 
     def observe_beacon(self, frame: Frame) -> None:
+        if self._context.role is Role.GATEWAY:
+            bit = self._get_bit(frame.sender)
+            self._claim_mask = self._claim_mask & ~bit | bit * reaches_command(frame)
         if frame.beacon and NO_COMMAND_NONCE in frame.beacon.nonces:
             self._mask |= self._get_bit(frame.sender)
         elif self._is_restarted_isolated_gateway(frame):
@@ -69,6 +73,10 @@ class CommandReach:
 
     def lacks_command(self, relay: int) -> bool:
         return bool(self._mask and self._mask & self._get_bit(relay))
+
+    def claims_command(self, relay: int) -> bool:
+        """Only a gateway records the claims."""
+        return bool(self._claim_mask & self._get_bit(relay))
 
     def has_secondary_route(self, relay: int) -> bool:
         return bool(self._secondary_mask and self._secondary_mask & self._get_bit(relay))

@@ -58,7 +58,8 @@ class RelayRouter(Router):
         self.beacons = BeaconSchedule(context, self.neighbors, now_s)
         self._last_hops = LastHopMonitor(context)
         self.has_own_uplink = self._is_uplink_available = self.is_uplink_degraded = self._is_dense = False
-        self.is_command_reachable = True  # Over its own uplink.
+        self.is_command_reachable = True  # Over its own uplink. After a start, that is an assumption.
+        self.is_command_confirmed = True  # Whether a coordinator has recently been heard there.
         self._root_cost = 0.0
         self.last_solicitor, self.solicited_s = 0, -math.inf
         self.path_version = context.random.getrandbits(8)
@@ -167,9 +168,14 @@ class RelayRouter(Router):
             self.beacons.restart_beacons(now_s)
 
     def _is_better_than_uplink(self, neighbor: Neighbor) -> bool:
+        """The hold-down protects the routes of a root, which a started or reconnected gateway lacks."""
         reach = self.command_reach
-        reaches_command = neighbor.has_uplink and not reach.lacks_command(neighbor.address)
-        return self.is_uplink_isolated and reach.has_alternative and reaches_command
+        if self.is_command_confirmed or not neighbor.has_uplink or reach.lacks_command(neighbor.address):
+            return False
+        skips_hold_down = self.is_command_reachable or neighbor.address == self.parent
+        return (self.is_uplink_isolated and reach.has_alternative) or (
+            skips_hold_down and reach.claims_command(neighbor.address)
+        )
 
     def _select_parent(self, candidates: list[Neighbor], move_count: float, now_s: float) -> int:
         """A move has the whole subtree report, so the hysteresis grows with the recent `move_count`."""
