@@ -44,4 +44,15 @@ The tests are `test_countermand_of_the_next_shift_is_newest_after_a_reboot` and 
 
 **Still open.** If no timebase survived and the first author is away, two histories give the same readings on every remaining clock: that author was fast and the recipient was off,
 or it was right and the recipient's slow clock was corrected. They need opposite orders, so no rule serves both. The last case of the second test is the expected failure.
+The passing `test_delayed_order_stays_older_with_the_clock_readings_of_the_expected_failure` is the other history:
+
+| Event | Local time in both | True time in the expected failure | True time in the passing test |
+| --- | --- | --- | --- |
+| The first author writes | 900 | 0 | 900 |
+| The recipient saves that | 2 | 2 | 902 |
+| The recipient loses power | 60 | 60 | 960 |
+| The second author writes | 660 | 660 | 660 |
+| The recipient boots | 1,260 | 1,260 | 1,260 |
+
+Only the first author's clock differs afterward. If that author returns, the recipient has long since given its proof, and does not reorder the two.
 Without a timebase, an author whose clock stopped without power also still keeps its keys.

@@ -31,7 +31,14 @@ On real processes, with a clock 2 hours slow, a handheld and a coordinator each 
 An order also once failed 41 s late. The expiry followed the earlier of the two clocks, so the transit time of the confirming message was added to it. It now follows the node's own clock.
 `test_delayed_confirmation_postpones_no_expiry` shows that cause; the original run was not repeated.
 
-**Still open.** A node that heard no clock before its shutdown, or only a timebase that has ended, has the same disk and the same inputs after two hours without power as after a correction by two hours.
+**A mesh that is heard late.** A node that was out of range for 2 minutes after its reboot still failed the message as soon as GPS confirmed the corrected clock, although the mesh clock would have cleared it later.
+It now keeps such a message, without sending it, until it has had a route for 15 s or its lifetime by the steady clock ends. `test_mesh_clock_decides_however_late_it_is_heard` fails at eb9421f in its four cases of a corrected clock.
+It is simulated, and the case was not run on real processes. The cost is that a message which did expire is reported as failed only then.
+
+**Still open.** A coordinator whose clock stopped without power sends an expired order if no gateway has told it the mesh time yet (`test_coordinator_whose_clock_stopped_sends_no_expired_order_when_a_gateway_returns`, an expected failure).
+That information comes later. Waiting for it was not built: a gateway that has just started answers in a timebase of its own, so the coordinator could not tell when to stop waiting, and would delay valid orders.
+
+**Where no fix exists.** A node that heard no clock before its shutdown, or only a timebase that has ended, has the same disk and the same inputs after two hours without power as after a correction by two hours.
 It fails the message, because a reported failure does less harm than an order from last week. `test_clock_correction_during_a_reboot_is_no_downtime` is that case, and an expected failure.
 
 **Test.** `tests/messaging/delivery/test_downtime.py` and `test_mesh_downtime.py`, simulated.

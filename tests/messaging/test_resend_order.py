@@ -117,3 +117,28 @@ def test_overtaken_order_stays_older_if_its_author_s_clock_stopped_without_power
     messages = reversed(list_conversation_messages(handheld.store, COMMAND_RECIPIENT))
     texts = [(message.content, message.is_late) for message in messages]
     assert texts == [("Enter", True), ("Do NOT enter", False)]
+
+
+def test_delayed_order_stays_older_with_the_clock_readings_of_the_expected_failure():
+    """Each event has the same local time as in the case `NO_SECOND_CLOCK`, but the order is reversed."""
+    network = MemberNetwork(3, overrides={index: {"role": Role.COORDINATOR} for index in (1, 2)})
+    handheld, base, post = network.endpoints
+    post.reboot_host()
+    post.has_route = False
+    network.advance_time(660)
+    post.send_message(handheld, "Written first")
+    network.advance_time(240)
+    handheld.clock_error_s = -900
+    handheld.reboot_host()
+    base.reboot_host()
+    base.send_message(handheld, "Written second")
+    network.advance_time(60)
+    handheld.is_online = base.is_online = False
+    del network.timer_owners[handheld.short_address]
+    network.advance_time(300)
+    handheld.clock_error_s = 0
+    handheld.reboot_host()
+    handheld.is_online = post.has_route = True
+    network.advance_time(900)
+    messages = reversed(list_conversation_messages(handheld.store, COMMAND_RECIPIENT))
+    assert [message.content for message in messages] == ["Written first", "Written second"]

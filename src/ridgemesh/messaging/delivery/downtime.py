@@ -14,6 +14,7 @@ from ridgemesh.messaging.model import Notice, NoticeKind, OutboxMessage
 from ridgemesh.messaging.store.contacts import find_clock_lag_s
 
 CONFIRMATION_TIMEOUT_S = 120.0  # After a start, a message that may have expired waits this long at most.
+MESH_TIME_TIMEOUT_S = 15.0  # After a route has appeared, the mesh clock is heard within this time.
 CLOCK_TOLERANCE_S = 300.0
 
 _ALERT_KINDS = (NoticeKind.SOS, NoticeKind.SOS_ACK, NoticeKind.SOS_CANCEL, NoticeKind.SOS_CLOSE)

@@ -22,6 +22,7 @@ from ridgemesh.messaging.delivery.congestion import CongestionController
 from ridgemesh.messaging.delivery.downtime import (
     CLOCK_TOLERANCE_S,
     CONFIRMATION_TIMEOUT_S,
+    MESH_TIME_TIMEOUT_S,
     compute_wall_lifetime_s,
     is_downtime_measured,
     save_clock_lag,
@@ -51,6 +52,7 @@ from ridgemesh.messaging.network import POLL_INTERVAL_S
 from ridgemesh.messaging.store.contacts import find_contact_time_s
 
 STORAGE_RETRY_S = 5.0
+_EXPIRY_MARGIN_S = 0.01  # The steady clock and the node's time round differently.
 _DRAIN_JITTER_MAX_S = 180.0
 _DRAIN_JITTER_SHARE = 0.15  # Of the outage's duration.
 # A burst is usually submitted in roster order, which would aim a whole window at one gateway.
@@ -572,7 +574,7 @@ class Outbox:
             if entry and not entry.is_standby and entry.expiry_s <= now_s:
                 if self.is_failure_deferred(entry, now_s):
                     self._suspend_entry(entry, PendingReason.STANDBY, now_s)
-                else:
+                elif not self._postpone_failure(entry, now_s):
                     message_ids[entry.message.message_id] = None
         if not message_ids:
             return
@@ -587,6 +589,26 @@ class Outbox:
             return
         for message in messages:
             self.end_message(message, now_s)
+
+    def _postpone_failure(self, entry: OutboxEntry, now_s: float) -> bool:
+        """Hold an entry that only the wall clock has expired, until the network can supply the mesh time."""
+        context, message = self._context, entry.message
+        lifetime_s = context.measure_lifetime_s(message)
+        is_measurable = context.clock.awaits_mesh_time(message.created_at_s, message.clock_offset_s)
+        if lifetime_s <= 0 or message.author or not is_measurable:
+            return False
+        if self._hold_ends_s.get(entry.flow, now_s) > now_s and entry.flow.reason is PendingReason.NO_ROUTE:
+            return True  # The heap had it twice.
+        had_no_route = entry.has_awaited_route
+        entry.has_awaited_route = not context.network.can_reach(entry.transfer.destination, now_s)
+        if not (had_no_route or entry.has_awaited_route):
+            return False
+        self._suspend_entry(entry, PendingReason.NO_ROUTE, now_s)
+        end_s = self._hold_ends_s[entry.flow] = now_s + min(
+            MESH_TIME_TIMEOUT_S, lifetime_s + _EXPIRY_MARGIN_S
+        )
+        heapq.heappush(self._expiry_heap, (end_s, message.message_id))
+        return True
 
     def _log_outcomes(self, messages: list[OutboxMessage]) -> None:
         for message in messages:
