@@ -14,7 +14,10 @@ with the smallest count, and inherits that. A proof on an accepted link credits 
 What remains is airtime that does not exist: 160 s or 4,500 bytes in the queue, or a third of the gateway's time, which with the next two
 hops is all of it.
 
-With only these changes, one of two replies still starved on real processes, behind the client's new handshakes. The fragments of a link packet now
+The 4,500 bytes then still included members' packets, so a long queue of those refused a reply although there was room. Only outsiders' own packets count now
+(`test_contact_s_replies_use_the_whole_radio_queue`, whose first case fails at eb9421f). [The conditions on P5](conditions-on-replies.md) explains the rest.
+
+With only the first changes, one of two replies still starved on real processes, behind the client's new handshakes. The fragments of a link packet now
 rank with link packets, in their order of arrival.
 
 **Test.** `tests/gateway/test_outsider_limits.py`: `test_members_leave_room_for_a_reply_under_a_duty_cycle`,

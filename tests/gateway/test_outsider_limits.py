@@ -70,11 +70,14 @@ def test_members_leave_room_for_a_reply_under_a_duty_cycle():
     assert inject_body(rig, handheld, 240)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a flood would fill the rest of the queue")
-def test_contact_s_replies_use_the_whole_radio_queue():
+OWN_BACKLOG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="they outpace the radio")
+
+
+@pytest.mark.parametrize("outsider_bytes", [0, pytest.param(10_000, marks=OWN_BACKLOG)])
+def test_contact_s_replies_use_the_whole_radio_queue(outsider_bytes):
     rig, gateway, handheld = create_attached_rig(gateway_count=1)
     send_data(gateway, handheld, generate_identity(rig.random))
-    gateway.queued_bytes = 10_000
+    gateway.queued_bytes, gateway.queued_outsider_bytes = 10_000, outsider_bytes
     assert all(inject_body(rig, handheld, 240) for _ in range(10))
 
 

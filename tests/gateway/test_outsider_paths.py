@@ -21,9 +21,12 @@ def test_fifth_path_request_replaces_an_unanswered_one():
 NO_FORWARDING = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the gateway sees no request")
 
 
-@pytest.mark.parametrize("is_forwarded", [True, pytest.param(False, marks=NO_FORWARDING)])
-def test_outsider_s_path_request_fetches_the_announce_of_an_idle_handheld(is_forwarded):
-    rig = Rig(gateway_count=1)
+@pytest.mark.parametrize(
+    ("is_forwarded", "is_presigned"),
+    [(True, False), (False, True), pytest.param(False, False, marks=NO_FORWARDING)],
+)
+def test_outsider_s_path_request_fetches_the_announce_of_an_idle_handheld(is_forwarded, is_presigned):
+    rig = Rig(gateway_count=1, has_presigned_announces=is_presigned)
     if not is_forwarded:  # As by a stock hub.
         rig.hub._request_path = lambda *arguments: None
     for handheld in rig.handhelds:

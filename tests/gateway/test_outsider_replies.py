@@ -41,7 +41,7 @@ def test_replies_of_equal_size_are_admitted_at_minute_29(mention, is_link_closed
         gateway.deliver_payload(handheld, payloads.LinkData(reply.destination[:4], Context.LINK_CLOSE, b""))
         assert gateway.get_entry_counts()[3] == 0
     rig.advance_time(29 * 60)
-    gateway.queued_bytes = FULL_BACKLOG_BYTES
+    gateway.queued_bytes = gateway.queued_outsider_bytes = FULL_BACKLOG_BYTES
     for _ in range(4):
         assert is_data_admitted(rig, handheld)
         rig.advance_time(11)
@@ -52,7 +52,7 @@ def test_replies_of_equal_size_are_admitted_at_minute_29(mention, is_link_closed
 def test_replies_keep_their_guaranteed_share_on_a_congested_radio(mention):
     rig, gateway, handheld = create_attached_rig(gateway_count=1)
     mention(gateway, handheld, generate_identity(rig.random))
-    gateway.queued_bytes = FULL_BACKLOG_BYTES
+    gateway.queued_bytes = gateway.queued_outsider_bytes = FULL_BACKLOG_BYTES
     for expected_count in 5, 1, 1, 1:
         assert sum(is_data_admitted(rig, handheld, 240) for _ in range(10)) == expected_count
         gateway.deliver_payload(handheld, PROOF)

@@ -19,6 +19,7 @@ from ridgemesh.crypto.identity import generate_identity
 from ridgemesh.crypto.roster import ProofKey, Role, Roster, create_member
 from ridgemesh.crypto.roster_changes import sign_roster
 from ridgemesh.gateway.boundary import Boundary
+from ridgemesh.gateway.paths.announce_store import presign_announces
 from ridgemesh.node.member_transport import MemberTransport
 from ridgemesh.radio.translation import sign_announce
 from ridgemesh.testbed.sim.flash import SimulatedFlash
@@ -131,7 +132,7 @@ class Gateway(HubClient):
     """A `NodePort` and a `RadioPort`. `rig.serving_gateways` says which handhelds are in range."""
 
     updates = None
-    queued_bytes = 0
+    queued_bytes = queued_outsider_bytes = 0
     is_dense = False
     busy_share = 0.0
     is_queue_stalled = False  # Otherwise only proofs count as waiting.
@@ -162,6 +163,7 @@ class Gateway(HubClient):
             radio_parameters=RadioParameters(),
             uplink=self,
             flash=self.flash,
+            read_presigned_announces=lambda offset, size: self.rig.presigned_announces[offset:][:size],
             arena=self.arena,
             node=self,
             random=self.rig.random,
@@ -280,12 +282,15 @@ class Rig:
         budget_bytes=DEFAULT_STATE_BUDGET_BYTES,
         seed=1,
         coordinator_count=1,
+        has_presigned_announces=False,
     ):
         self.random = Random(seed)
         self.scheduler = VirtualScheduler()
         self.budget_bytes = budget_bytes
         self.identities, self.roster = create_members(gateway_count, handheld_count, coordinator_count)
         self.handhelds = range(2 + gateway_count, 2 + gateway_count + handheld_count)
+        identities = {handheld: self.identities[handheld] for handheld in self.handhelds}
+        self.presigned_announces = presign_announces(identities) if has_presigned_announces else b""
         self.serving_gateways = {}
         self.announced_handhelds = set()
         self.clients = {}

@@ -2,7 +2,7 @@
 
 import math
 import struct
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from enum import StrEnum
 from hashlib import sha256
@@ -81,6 +81,7 @@ class Boundary:
         radio_parameters: RadioParameters,
         uplink: UplinkPort,
         flash: Flash,
+        read_presigned_announces: Callable[[int, int], bytes] | None,
         arena: Arena,
         node: NodePort,
         random: Random,
@@ -95,7 +96,7 @@ class Boundary:
         self._received_s = now_s
         self.coordinator_heard_s = -math.inf
         self._journal = Journal(flash, short_address, identity.private_key)
-        self._announces = AnnounceStore(flash)
+        self._announces = AnnounceStore(flash, read_presigned_announces)
         self._boots = BootCounter(flash, now_s)
         self._tunnel_hash = b""  # Chosen when the gateway first comes online.
         self._session = UplinkSession(

@@ -25,6 +25,10 @@ class RadioPort(Protocol):
     @property
     def queued_bytes(self) -> int: ...
 
+    @property
+    def queued_outsider_bytes(self) -> int:
+        """The part of `queued_bytes` that outsiders have sent."""
+
     def send_packet(self, packet: Packet, now_s: float) -> bool: ...
 
     def replace_packet(self, old_packet: Packet, new_packet: Packet, now_s: float) -> bool: ...

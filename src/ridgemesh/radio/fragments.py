@@ -52,6 +52,12 @@ def is_link_fragment(packet: Packet) -> bool:
         return False
 
 
+def is_outsider_content(packet: Packet) -> bool:
+    """Return whether `packet` is, or is a fragment of, a single packet or link traffic of an outsider."""
+    kind = packet.payload[0] if packet.kind is PacketKind.FRAGMENT and packet.payload else packet.kind
+    return kind in (PacketKind.OUTSIDER_DATA, PacketKind.LINK)
+
+
 def split_fragment(packet: Packet) -> Fragment:
     try:
         kind, transfer_id, position = _HEADER.unpack_from(packet.payload)

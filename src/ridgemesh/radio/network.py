@@ -156,6 +156,13 @@ class RadioNetwork:
         return self._link.queue.measure_backlog_bytes(self._link.is_stalled)
 
     @property
+    def queued_outsider_bytes(self) -> int:
+        """The part of `queued_bytes` that outsiders have sent."""
+        return self.queued_bytes - self._link.queue.measure_backlog_bytes(
+            self._forwarder.is_stalled_or_outsider
+        )
+
+    @property
     def queue_capacity_bytes(self) -> int:
         return self._link.queue.capacity_bytes
 
@@ -378,7 +385,9 @@ class RadioNetwork:
                 return True
             self._router.request_handheld_paging(report.lost_handhelds, now_s)
             if self._peers and report.lost_handhelds:
-                self._peers.send_heartbeat(self._forwarder.accepts_messages, report.lost_handhelds, now_s)
+                self._peers.send_heartbeat(
+                    self._forwarder.accepts_messages(now_s), report.lost_handhelds, now_s
+                )
         return True
 
     def _has_emergency_for_command(self, now_s: float) -> bool:
@@ -387,8 +396,8 @@ class RadioNetwork:
             for entry in self._link.queue.list_entries()
         )
 
-    def _is_full(self) -> bool:
-        return not (self._is_handheld or self._forwarder.accepts_messages)
+    def _is_full(self, now_s: float) -> bool:
+        return not (self._is_handheld or self._forwarder.accepts_messages(now_s))
 
     def _follow_parent(self, now_s: float) -> None:
         if self._is_handheld:
@@ -422,7 +431,7 @@ class RadioNetwork:
         if now_s >= self._link.timer_s:
             self._link.handle_timer(now_s)
         if self._peers and now_s >= self._peers.timer_s:
-            self._peers.handle_timer(self._forwarder.accepts_messages, now_s)
+            self._peers.handle_timer(self._forwarder.accepts_messages(now_s), now_s)
         packets = []
         if now_s >= self._router.timer_s:
             self._router.command_reach.compare_neighbors(
@@ -442,7 +451,7 @@ class RadioNetwork:
         is_due = self._modem.timeout_s == math.inf and now_s >= self._access.get_timer()
         if (
             is_due
-            and (data := self._access.send_frame(self._is_full(), self.is_dense, now_s))
+            and (data := self._access.send_frame(self._is_full(now_s), self.is_dense, now_s))
             and self._observe_frame
         ):
             self._observe_frame(data, now_s)

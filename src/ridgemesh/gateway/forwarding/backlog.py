@@ -1,11 +1,14 @@
 """Decides who waits when the radio queue fills, and records what the queue holds and has refused.
 
 A coordinator can keep a packet and be told when to retry, so its routine packets wait first. An outsider
-cannot, so its replies may use the rest of the queue. journal/overload-admission.md has the measurements.
+cannot, so its replies may use the rest of the queue. They count toward no limit on members' packets, which
+one outsider's retries would otherwise keep waiting. journal/overload-admission.md has the measurements.
 """
 
 import math
 import struct
+from collections.abc import Iterable
+from itertools import filterfalse
 from typing import Any
 from zlib import crc32
 
@@ -14,6 +17,7 @@ from ridgemesh.core.ports import RadioParameters
 from ridgemesh.core.radio_packet import Packet, PacketKind
 from ridgemesh.gateway.peers.attachments import CONGESTED_BACKLOG_BYTES, Attachments
 from ridgemesh.gateway.peers.messages import RETRY_DELAY_MAX_S
+from ridgemesh.radio.fragments import is_outsider_content
 from ridgemesh.radio.link.builder import PROBE_BYTES_MAX
 from ridgemesh.radio.wire.proofs import list_recipients
 
@@ -42,29 +46,31 @@ class RadioBacklog:
         """Return whether the sender should keep `packet` although the queue could hold it."""
         if packet.is_emergency:
             return False
-        if self._compute_drain_time_s() > _MEMBER_DRAIN_TIME_MAX_S:
+        radio = self._attachments.radio
+        member_packets = filterfalse(is_outsider_content, radio.list_waiting_packets())
+        if self._compute_drain_time_s(member_packets) > _MEMBER_DRAIN_TIME_MAX_S:
             return True
         # A gateway has little room for copies, and its packet has already cost the airtime to get there.
         if not is_from_coordinator:
             return False
+        member_bytes = radio.queued_bytes - radio.queued_outsider_bytes
         if packet.kind == PacketKind.PROOF:
-            return self._attachments.radio.queued_bytes > _PROOF_BACKLOG_BYTES
-        if self._attachments.is_radio_congested():
+            return member_bytes > _PROOF_BACKLOG_BYTES
+        if member_bytes > CONGESTED_BACKLOG_BYTES:
             return True
         waiting_bytes = sum(
             len(other.payload)
-            for other in self._attachments.radio.list_waiting_packets(packet.destination)
+            for other in radio.list_waiting_packets(packet.destination)
             if other.kind in _MESSAGE_KINDS and _classify_message(other) == _classify_message(packet)
         )
         return waiting_bytes >= _CLASS_BACKLOG_BYTES
 
     def is_drain_time_exceeded(self) -> bool:
         """Return whether another reply would wait too long."""
-        return self._compute_drain_time_s() > _DRAIN_TIME_MAX_S
+        return self._compute_drain_time_s(self._attachments.radio.list_waiting_packets()) > _DRAIN_TIME_MAX_S
 
-    def _compute_drain_time_s(self) -> float:
+    def _compute_drain_time_s(self, packets: Iterable[Packet]) -> float:
         """Old probes delay no reply."""
-        packets = self._attachments.radio.list_waiting_packets()
         sizes = (len(packet.payload) for packet in packets if len(packet.payload) > PROBE_BYTES_MAX)
         size_bytes = sum(_FRAME_OVERHEAD_BYTES + size for size in sizes)
         return self._parameters.get_drain_time_s(size_bytes)

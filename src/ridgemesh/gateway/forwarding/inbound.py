@@ -217,5 +217,4 @@ class InboundForwarder:
         send_packet = partial(self._router.send_to_handheld, packet, now_s)
         if traffic_class is None:
             return send_packet(is_awaited=True)
-        queued_bytes = self._attachments.radio.queued_bytes
-        return self.airtime.admit_packet(packet, traffic_class, queued_bytes, send_packet, now_s)
+        return self.airtime.admit_packet(packet, traffic_class, self._attachments.radio, send_packet, now_s)

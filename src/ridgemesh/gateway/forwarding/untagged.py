@@ -20,6 +20,7 @@ from ridgemesh.gateway.forwarding.limiter import SLOT_BYTES, Limit, RateLimiter
 from ridgemesh.gateway.forwarding.retransmissions import FRAME_OVERHEAD_BYTES, is_link_request
 from ridgemesh.gateway.forwarding.retries import RetryDetector
 from ridgemesh.gateway.peers.attachments import CONGESTED_BACKLOG_BYTES
+from ridgemesh.gateway.ports import RadioPort
 from ridgemesh.gateway.whitelist.filter import Verdict
 from ridgemesh.gateway.whitelist.tables import Whitelist
 
@@ -28,7 +29,7 @@ _OPEN_POOL = Limit(b"open", 0.06, 24)
 _RESERVED_POOL = Limit(b"reserved", 0.15, 90)
 # The next two hops of a packet keep the gateway from transmitting for twice as long again.
 _SPARE_POOL = Limit(b"spare", 1 / 3, 60)
-# Members' routine messages stop at a third of this, so they leave room for outsiders' replies.
+# Of outsiders' own packets. The radio needs over two minutes for these, and members' packets queue behind.
 _SPARE_BACKLOG_BYTES_MAX = 3 * CONGESTED_BACKLOG_BYTES
 # Each stranger's message can cause a path response, so strangers wait while those exceed this limit.
 _LOOKUP_LIMIT = Limit(b"lookup", 0.02, 8)
@@ -68,7 +69,7 @@ class UntaggedAirtime:
         self,
         packet: Packet,
         traffic_class: TrafficClass,
-        queued_bytes: int,
+        radio: RadioPort,
         send_packet: Callable[[], Verdict],
         now_s: float,
     ) -> Verdict:
@@ -82,11 +83,11 @@ class UntaggedAirtime:
         )
         if not self._has_guaranteed_share(limit, pool, key, cost_s, now_s):
             pool = _SPARE_POOL
-            if queued_bytes > _SPARE_BACKLOG_BYTES_MAX or not (
+            if radio.queued_outsider_bytes > _SPARE_BACKLOG_BYTES_MAX or not (
                 may_use_spare and self._pools.has_allowance(pool, b"", cost_s, now_s)
             ):
                 return Verdict.RATE_LIMITED
-        if pool is _OPEN_POOL and queued_bytes > CONGESTED_BACKLOG_BYTES:
+        if pool is _OPEN_POOL and radio.queued_bytes > CONGESTED_BACKLOG_BYTES:
             return Verdict.RADIO_UNAVAILABLE
         verdict = send_packet()
         if verdict is Verdict.ADMITTED:

@@ -8,7 +8,7 @@ from ridgemesh.core.radio_packet import NEARBY_ADDRESS, UPLINK_ADDRESS, Packet, 
 from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.broadcast import is_broadcast_part
 from ridgemesh.radio.context import RadioContext
-from ridgemesh.radio.fragments import Reassembler
+from ridgemesh.radio.fragments import Reassembler, is_outsider_content
 from ridgemesh.radio.link.layer import LinkLayer, is_new_message
 from ridgemesh.radio.link.queue import EntryState, QueueEntry, compute_age_s, compute_digest
 from ridgemesh.radio.routing.handheld import HandheldRouter
@@ -27,6 +27,10 @@ _RELAY_BACKLOG_BYTES_MAX = 900  # With more, a node refuses new upward messages,
 _GATEWAY_BACKLOG_BYTES_MAX = 1000
 _OVERRUN_BYTES = 400  # For messages whose senders have not heard yet that the node is full.
 _FULL_BACKLOG_DUTY_PERCENT = 10  # Under a lower duty cycle, these limits shrink in proportion.
+# An outsider's retries can keep the backlog long without end, so its packets do not count in these windows.
+# They follow the mesh time, and so are open along a whole route at once.
+_MEMBER_WINDOW_S = 45.0
+_MEMBER_WINDOW_INTERVAL_S = 120.0
 _STALLED_AGE_S = 15.0
 _STALLED_ATTEMPT_COUNT = 3
 
@@ -62,16 +66,24 @@ class Forwarder:
             context.arena, "radio_duplicates", _DUPLICATE_COUNT[context.role], lifetime_s
         )
 
-    @property
-    def accepts_messages(self) -> bool:
-        return self._is_backlog_short(0)
+    def accepts_messages(self, now_s: float) -> bool:
+        return self._is_backlog_short(0, now_s)
 
-    def _is_backlog_short(self, extra_bytes: int) -> bool:
+    def _is_backlog_short(self, extra_bytes: int, now_s: float) -> bool:
         queue = self._link.queue
         limit_bytes = _RELAY_BACKLOG_BYTES_MAX if self._router.parent else _GATEWAY_BACKLOG_BYTES_MAX
         duty_share = min(self._context.parameters.duty_cycle_percent / _FULL_BACKLOG_DUTY_PERCENT, 1)
         limit_bytes = round((limit_bytes + extra_bytes) * duty_share)
-        return queue.used_bytes < limit_bytes or queue.measure_backlog_bytes(self._is_stalled) < limit_bytes
+        if queue.used_bytes < limit_bytes:
+            return True
+        mesh_time_s = self._context.clock.get_mesh_time_s(now_s) / self._context.time_scale
+        is_member_window = mesh_time_s % _MEMBER_WINDOW_INTERVAL_S < _MEMBER_WINDOW_S
+        is_excluded = self.is_stalled_or_outsider if is_member_window else self._is_stalled
+        return queue.measure_backlog_bytes(is_excluded) < limit_bytes
+
+    def is_stalled_or_outsider(self, entry: QueueEntry) -> bool:
+        is_inbound = not entry.is_upward and is_outsider_content(self._link.queue.read_packet(entry))
+        return is_inbound or self._is_stalled(entry)
 
     def _is_stalled(self, entry: QueueEntry) -> bool:
         return self._link.is_stalled(entry) or (entry.is_upward and self._is_unroutable(entry.destination))
@@ -117,7 +129,7 @@ class Forwarder:
         if not hops[0].is_upward:
             own_hops = [hop for hop in hops if hop.next_hop == own_address or self._is_on_route(router, hop)]
         elif next_hop == own_address or router.tree.find_path(next_hop):
-            is_open = not has_new_message or self._is_backlog_short(_OVERRUN_BYTES)
+            is_open = not has_new_message or self._is_backlog_short(_OVERRUN_BYTES, now_s)
             own_hops = [
                 hop for hop in hops if is_open or not _is_new_message(hop) or self._is_duplicate(hop, now_s)
             ]

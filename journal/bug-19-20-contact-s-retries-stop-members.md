@@ -1,0 +1,21 @@
+# One outsider's retries stopped every routine message of a gateway's tree
+
+**Found by.** The tester of clients, a model, on real processes. It saw a handheld's texts to a stock client stay pending for 8 minutes, in a run with restarts.
+
+**Symptom.** While a stock client wrote to a handheld about every 20 s, that handheld's routine texts were not transmitted. The simulator showed the same for other handhelds' texts and for coordinators' orders, for as long as the client wrote.
+
+**Cause.** The restarts only delayed a few proofs. A stock client then sends each message five times, and the gateway must admit every copy from a contact. The copies delay the next proofs, so the backlog sustains itself.
+In a traced run it stayed between 1,100 and 3,100 bytes for 7 minutes. From 1,000 bytes a gateway takes no new message from a handheld, and from 1,500 none from a coordinator.
+
+**Fix.** Outsiders' packets no longer count toward the limits on coordinators' packets, which then wait in the queue for their turn. For 45 s in every 120 s they do not count toward the limit on handhelds' messages either.
+That limit is not lifted altogether, because new messages to outsiders cause replies, which cannot wait. The windows follow the mesh time, so they are open along a whole route.
+
+In the simulator, with a reply every 10 s and one hop, none of an order and two texts was proven within 660 s before. With windows of 30 s, all took 89 to 241 s, on seeds 1 to 3, and the client had 68 to 72 of 90 replies shown instead of 71 to 75.
+Windows of 45 s were chosen because more texts passed a relay.
+
+**Still open.** Behind relays, orders now pass in 30 to 146 s, but a handheld's text took 111 to over 660 s, with a reply every 15 or 20 s on seeds 1 to 3. That load exceeds the route's capacity. The gateway cannot remove the
+copies, because [it cannot recognize them](bug-11-11-same-size-message.md).
+
+**Test.** `tests/promises/test_outsider_retries.py`, simulated. Its three passing cases fail at eb9421f, and the case behind two relays is an expected failure.
+
+**Cost.** Under such a load, outsiders' replies share the channel with members, and so wait longer or reach their limit sooner.
