@@ -23,5 +23,9 @@
   A request at the first such update took at most 119 s, but let the key overtake a single addition or command key, and was rejected.
   Only a member with the new key vouches for the list. A captured one can have a neighbor refuse others until the roster arrives, but it can disrupt routing anyway. Handhelds and coordinators therefore ignore the list, except for their own grants.
   A signature of the authority for each revocation would need a new roster format.
+- **More than 42 revocations** still waited for the roster. A relay or gateway now requests them in pages, and grants the key once it has the last.
+  A page is tagged with the new key, so it needs no nonce, and any server that grants that key can continue the list. A bitmap would need 13 frames in a roster of 8,000, and a grant in each page would halve it.
+  In 12 simulated runs with 60 additions and 43 or 130 revocations, both relays refused every device after 80 to 325 s, against 40 to 147 minutes with 0.4.0.
+  On real processes with 70 revocations, a relay had both pages 21 s after the publication.
+  It costs two message types, and a Python integer for each pending revocation. A server of 0.4.0 ignores the request, so the relay behind it waits as before.
 - **What remains.** Additions are as slow as before: 120 of the longest took 82 minutes to the second relay, and 163 at a 10% duty cycle, where their chunks use all of their share.
-  Revocations that are too many to list still wait for the roster, which an expected failure shows.

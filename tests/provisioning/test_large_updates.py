@@ -101,10 +101,7 @@ def test_revocation_overtakes_additions_at_every_relay(addition_count, delay_s, 
     assert not member.list_inbox_contents()
 
 
-LIST_IS_FULL = pytest.mark.xfail(strict=True, raises=AssertionError, reason="an early grant lists at most 42")
-
-
-@pytest.mark.parametrize("revocation_count", [42, pytest.param(43, marks=LIST_IS_FULL)])
+@pytest.mark.parametrize("revocation_count", [42, 43, 130])
 def test_dozens_of_revocations_overtake_additions(revocation_count):
     simulation = create_district(links=None, relay_count=1, handheld_count=revocation_count, startup_s=0)
     for handheld in simulation.handhelds:
@@ -116,6 +113,30 @@ def test_dozens_of_revocations_overtake_additions(revocation_count):
     assert all(
         simulation.relays[0].host.membership.roster.is_revoked(n.address) for n in simulation.handhelds
     )
+
+
+def test_relay_grants_an_early_key_only_after_the_last_page_of_revocations():
+    simulation = create_district(links=None, relay_count=1, handheld_count=80, startup_s=0)
+    (gateway,), (relay,), (member, *lost) = simulation.gateways, simulation.relays, simulation.handhelds
+    revocations = (encode_revocation(node.host.membership.short_address) for node in lost)
+    publish_changes(simulation.district, gateway.host, *revocations, KEY_REPLACEMENT)
+
+    def request_early_key(node, server):
+        updater, address = node.node.updater, node.host.membership.short_address
+        return server.node.updater.create_response(address, updater.create_early_request(1), 1, 0)
+
+    def receive_at_relay(response):
+        return relay.node.updater.receive_response(gateway.host.membership.short_address, response, 0)
+
+    assert receive_at_relay(request_early_key(relay, gateway))
+    for _ in range(3):
+        assert not any(request_early_key(node, relay) for node in (member, *lost))
+        page = request_early_key(relay, gateway)
+        assert len(page.encode()) <= 88
+        assert not receive_at_relay(page._replace(payload=bytes(2) + page.payload[4:]))
+        assert receive_at_relay(page) and not receive_at_relay(page)
+    assert request_early_key(member, relay)
+    assert not any(request_early_key(node, relay) for node in lost)
 
 
 def test_signed_updates_end_a_suspension_that_a_captured_member_has_invented():

@@ -10,6 +10,7 @@ from ridgemesh.crypto.roster import FINGERPRINT_BYTES
 
 NONCE_BYTES = 4
 REQUEST = struct.Struct(f">B{NONCE_BYTES}s")  # offset in the next update, nonce
+PAGE_REQUEST = struct.Struct(">HH")  # key epoch, lowest short address
 CHUNK_HEADER = struct.Struct(">HBB")  # number of the resulting roster, offset, size of the whole update
 PREVIEW = struct.Struct(f">H{KEY_BYTES}s")  # handheld, masked key
 # The requester's roster number, and its fingerprint in the sender's history. An abandonment may follow.
@@ -31,9 +32,16 @@ class UpdateType(IntEnum):
     BATCH_REQUEST = 8
     EARLY_KEY_REQUEST = 9
     EARLY_KEY_GRANT = 10
+    REVOCATION_PAGE_REQUEST = 11
+    REVOCATION_PAGE = 12
 
 
-REQUEST_TYPES = UpdateType.REQUEST, UpdateType.BATCH_REQUEST, UpdateType.EARLY_KEY_REQUEST
+REQUEST_TYPES: dict[int, struct.Struct] = {  # With the layout of the payload.
+    UpdateType.REQUEST: REQUEST,
+    UpdateType.BATCH_REQUEST: REQUEST,
+    UpdateType.EARLY_KEY_REQUEST: REQUEST,
+    UpdateType.REVOCATION_PAGE_REQUEST: PAGE_REQUEST,
+}
 GRANT_TYPES = UpdateType.KEY_GRANT, UpdateType.EARLY_KEY_GRANT
 
 
@@ -78,7 +86,7 @@ def parse_message(data: bytes) -> UpdateMessage:
     payload_bytes = len(data) - _HEADER.size
     if (
         payload_bytes < 0
-        or (data[0] in REQUEST_TYPES and payload_bytes != REQUEST.size)
+        or (data[0] in REQUEST_TYPES and payload_bytes != REQUEST_TYPES[data[0]].size)
         or (data[0] == UpdateType.KEY_PREVIEW and payload_bytes % PREVIEW.size)
         or (data[0] == UpdateType.CONFLICT and payload_bytes < CONFLICT_HEADER.size)
     ):

@@ -326,6 +326,8 @@ class RadioDistributor:
         is_key_awaited = self._is_handheld and message.version[1] > self._membership.key_epoch
         if is_useful and (is_addressed or not is_key_awaited):
             self._request_count, self._request_due_s = 0, math.inf
+        if is_useful and message.message_type == UpdateType.REVOCATION_PAGE:
+            self._early_request_count = 0
         if message.message_type == UpdateType.KEY_PREVIEW and updater.receive_preview(sender, message, now_s):
             self._request_count, self._request_due_s = 0, math.inf
         if not updater.is_behind(message):
@@ -374,7 +376,7 @@ class RadioDistributor:
             self._early_request_count += 1
             # Ever more requests are for chunks, because the server may be unable to grant the key.
             if self._early_request_count.bit_count() == 1:
-                return request._replace(message_type=UpdateType.EARLY_KEY_REQUEST)
+                return self._updater.create_early_request(self._early_epoch)
         else:
             self._early_request_count = 0
             self._request_due_s += self._compute_chunk_delay_s()

@@ -41,6 +41,7 @@ from ridgemesh.node.updates.messages import (
     CHUNK_HEADER,
     CONFLICT_HEADER,
     NONCE_BYTES,
+    PAGE_REQUEST,
     PREVIEW,
     REQUEST,
     REQUEST_TYPES,
@@ -49,6 +50,7 @@ from ridgemesh.node.updates.messages import (
     UpdateType,
     parse_key_phase,
 )
+from ridgemesh.node.updates.revocation_pages import encode_page, parse_page
 
 _PREVIEW_EPOCH_COUNT_MAX = 3
 _GRANT_BYTES_MIN = 80  # Fills the smallest MTU, with 16 revoked short addresses.
@@ -100,6 +102,7 @@ class MembershipUpdater:
         self._undone_signature = b""  # That of the first roster of the history that this node has left.
         self._received_bytes = 0
         self._unlisted_epoch = 0  # That of the last early grant with `_UNLISTED_REVOCATIONS`.
+        self._page_start_address = 0  # The revocations before that epoch are known up to this address.
         self._is_handheld, self._is_router = context.role is Role.HANDHELD, context.role in ROUTER_ROLES
         self._writer = MembershipWriter(membership, self._is_router)
         self._later_chunks: OrderedDict[tuple[int, int], bytes] = OrderedDict()  # By number and offset.
@@ -193,6 +196,12 @@ class MembershipUpdater:
         message_type = UpdateType.EARLY_KEY_REQUEST if self.is_roster_blocked else UpdateType.REQUEST
         return self.create_message(message_type, payload)
 
+    def create_early_request(self, key_epoch: int) -> UpdateMessage:
+        """Ask for the key of `key_epoch` ahead of the roster, or for revocations that its grant omitted."""
+        if key_epoch == self._unlisted_epoch and self._needs_revocation_pages():
+            return self._create_page_request()
+        return self.create_request()._replace(message_type=UpdateType.EARLY_KEY_REQUEST)
+
     def create_response(
         self,
         requester: int,
@@ -207,6 +216,8 @@ class MembershipUpdater:
             return self.create_conflict(request.version[0])
         if request.message_type not in REQUEST_TYPES:
             return None
+        if request.message_type == UpdateType.REVOCATION_PAGE_REQUEST:
+            return self._create_page(requester, request, grant_bytes)
         offset, nonce = REQUEST.unpack(request.payload)
         is_early = request.message_type == UpdateType.EARLY_KEY_REQUEST
         if not is_early and (chunk := self.create_chunk(number, offset, chunk_bytes)):
@@ -286,6 +297,8 @@ class MembershipUpdater:
         try:
             if message.message_type == UpdateType.UPDATE_CHUNK:
                 return self._receive_chunk(message.payload, now_s)
+            if message.message_type == UpdateType.REVOCATION_PAGE and self._needs_revocation_pages():
+                return self._receive_page(message.payload, now_s)
             member = self.membership.roster.get_member(sender)
             if message.message_type == UpdateType.KEY_GRANT and member and self._nonce:
                 grant = unwrap_grant(self.identity, member.public_key, message.payload, self._nonce)
@@ -322,7 +335,7 @@ class MembershipUpdater:
             return False
         self._undone_signature = membership.roster.get_signature(common_roster.number + 1)
         self._replace_roster(bytes(common_roster), now_s)
-        membership.is_key_withheld = True
+        membership.is_key_withheld, self._page_start_address = True, 0
         self._handle_change(now_s)
         return True
 
@@ -423,8 +436,8 @@ class MembershipUpdater:
         is_revoked = short_address in self.membership.pending_revocations
         return None if is_revoked else self.membership.roster.get_member(short_address)
 
-    def _encode_revocations(self, first_number: int, free_bytes: int) -> bytes:
-        """Return the count and the short addresses of those revoked from roster `first_number` on."""
+    def _list_revocations(self, first_number: int) -> list[int]:
+        """Return the sorted short addresses of those revoked from roster `first_number` on."""
         roster = self.membership.roster
         entries = filter(None, map(roster.read_log_entry, range(first_number, roster.number + 1)))
         addresses = {index for change_type, index, _ in entries if change_type == ChangeType.REVOCATION}
@@ -432,9 +445,43 @@ class MembershipUpdater:
         addresses.update(
             address for address in pending if address > len(roster) or roster.get_signed_role(address)
         )
+        return sorted(addresses)
+
+    def _encode_revocations(self, first_number: int, free_bytes: int) -> bytes:
+        addresses = self._list_revocations(first_number)
         if 1 + 2 * len(addresses) > free_bytes:
             return bytes([_UNLISTED_REVOCATIONS])
-        return struct.pack(f">B{len(addresses)}H", len(addresses), *sorted(addresses))
+        return struct.pack(f">B{len(addresses)}H", len(addresses), *addresses)
+
+    def _needs_revocation_pages(self) -> bool:
+        membership = self.membership
+        is_key_early = self._unlisted_epoch == membership.key_epoch > membership.roster.key_epoch
+        return self._is_router and membership.is_key_withheld and is_key_early
+
+    def _create_page_request(self) -> UpdateMessage:
+        payload = PAGE_REQUEST.pack(self._unlisted_epoch, self._page_start_address)
+        return self.create_message(UpdateType.REVOCATION_PAGE_REQUEST, payload)
+
+    def _create_page(self, requester: int, request: UpdateMessage, page_bytes: int) -> UpdateMessage | None:
+        membership, (epoch, start_address) = self.membership, PAGE_REQUEST.unpack(request.payload)
+        has_key = epoch <= membership.key_epoch and not membership.is_key_withheld
+        if not (has_key and self._get_entitled_member(requester)):
+            return None
+        addresses = [item for item in self._list_revocations(request.version[0] + 1) if item >= start_address]
+        page = encode_page(membership.derive_district_key(epoch), request.encode(), addresses, page_bytes)
+        return self.create_message(UpdateType.REVOCATION_PAGE, page)
+
+    def _receive_page(self, payload: bytes, now_s: float) -> bool:
+        try:
+            self._page_start_address, addresses = parse_page(
+                self.membership.district_key, self._create_page_request().encode(), payload
+            )
+        except MalformedPacketError:  # An overheard chunk may have changed the roster since the request.
+            return False
+        self._update_pending_revocations(addresses)
+        self.membership.is_key_withheld = self._page_start_address != 0
+        self._handle_change(now_s)
+        return True
 
     def _receive_early_grant(self, sender: Member, payload: bytes, now_s: float) -> bool:
         (count,) = struct.unpack_from("B", payload)
@@ -445,7 +492,7 @@ class MembershipUpdater:
         )
         is_useful = self._apply_key(grant, addresses, now_s)
         if is_useful and addresses is None and self.membership.is_key_age_known:
-            self._unlisted_epoch = grant.epoch
+            self._unlisted_epoch, self._page_start_address = grant.epoch, 0
         return is_useful
 
     def _create_grant(self, now_s: float) -> KeyGrant:
