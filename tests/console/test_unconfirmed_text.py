@@ -73,8 +73,28 @@ def test_returned_text_is_sent_once_despite_further_typing(start_node, open_cons
         click_button(page, "Close")
     if "reload" in fault:
         page.reload()
-    expect(text).to_have_value("First\nSecond")
+    expect(text).to_have_value(f"First\n{keys}")
     text.fill("First\nSecond, edited")
     click_button(page, "Send")
     expect(page.locator(".message", has_text="edited")).to_be_visible()
     assert list_texts(client) == ["First", "Second, edited"]
+
+
+@pytest.mark.parametrize(
+    ("prefix", "suffix"), [("", ""), ("Do ", ""), ("Do ", " the bridge")], ids=["empty", "end", "middle"]
+)
+def test_failure_does_not_change_the_text_that_is_being_typed(start_node, open_console, prefix, suffix):
+    _, client = start_node("Base")
+    page = open_console(client)
+    text, route = type_during_request(page, prefix + suffix)
+    for _ in suffix:
+        page.keyboard.press("ArrowLeft")
+    route.abort()
+    expect(page.get_by_role("dialog")).to_contain_text("No connection")
+    page.keyboard.type("not cross")
+    assert text.input_value() == f"First\n{prefix}not cross{suffix}"
+    page.keyboard.press("Enter")
+    expect(text).to_have_attribute("placeholder", "Message")
+    assert list_texts(client) == ["First", f"{prefix}not cross{suffix}"]
+    page.keyboard.press("Escape")
+    expect(page.get_by_role("dialog")).to_be_hidden()

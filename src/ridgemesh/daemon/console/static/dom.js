@@ -96,6 +96,7 @@ export function renderTruncatedList(container, items, createRow, getId) {
   );
 }
 
+/** An error can arrive while a person types, so the dialog takes neither the focus nor any key but Escape. */
 export function showError(error) {
   const dialog = document.querySelector("#error-dialog");
   const [heading, note] =
@@ -105,7 +106,8 @@ export function showError(error) {
   dialog.querySelector("h2").textContent = heading;
   dialog.querySelector("p").textContent = error.message + note;
   dialog.querySelector("button").onclick = () => dialog.close();
-  dialog.showModal();
+  document.onkeydown = ({ key }) => void (key === "Escape" && dialog.close());
+  dialog.open = true; // `show()` would move the focus.
 }
 
 async function runAction(button, action) {

@@ -138,8 +138,14 @@ export class Draft {
     entries.splice(entries.indexOf(this.#returnedEntries.at(-1)) + 1, 0, entry);
     this.#returnedEntries.push(entry);
     const edits = Object.entries(this.#readValues()).filter(([name, value]) => value !== this.#defaults[name]);
-    const text = entries.map(({ values }) => values.text).join("\n");
+    const texts = entries.map(({ values }) => values.text);
+    if (this.#returnedEntries.includes(entries.at(-1))) texts.push(""); // The next key starts a new text.
+    const [control, text] = [this.#controls.text, texts.join("\n")];
+    const selection = [control.selectionStart, control.selectionEnd].map(
+      (index) => text.length - Math.min(control.value.length - index, texts.at(-1).length),
+    );
     this.#writeValues({ ...entry.values, ...Object.fromEntries(edits), text });
+    control.setSelectionRange(...selection);
     this.#renewKey();
   }
 
