@@ -98,3 +98,16 @@ def test_failure_does_not_change_the_text_that_is_being_typed(start_node, open_c
     assert list_texts(client) == ["First", f"{prefix}not cross{suffix}"]
     page.keyboard.press("Escape")
     expect(page.get_by_role("dialog")).to_be_hidden()
+
+
+def test_repeated_text_is_not_overtaken(start_node, open_console):
+    _, client = start_node("Base")
+    client.send_message({"to": "Team 1", "text": "First"})
+    page = open_console(client)
+    text, route = type_during_request(page, "Stop\n")
+    for _ in range(2):
+        page.wait_for_event("requestfinished", lambda request: "/outbox" in request.url)
+        assert list_texts(client) == ["First"]
+    route.continue_()
+    expect(text).to_have_attribute("placeholder", "Message")
+    assert list_texts(client) == ["First", "First", "Stop"]

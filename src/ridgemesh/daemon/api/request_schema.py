@@ -72,6 +72,7 @@ class InboxQuery(_RowQuery, total=False):
 
 class OutboxQuery(_RowQuery, total=False):
     status: str
+    idempotency_key: str
 
 
 class ConversationQuery(LimitQuery, total=False):

@@ -78,6 +78,11 @@ class NodeApi:
     async def _list_outbox(self, request: Request) -> dict[str, Any]:
         mailbox = self._get_mailbox()
         parameters = parse_query(request, OutboxQuery)
+        if (key := parameters.pop("idempotency_key", None)) is not None:
+            if len(request.args) > 1:
+                raise InputError("idempotency_key cannot be combined with another query parameter")
+            message = mailbox.store.find_by_idempotency_key(key)
+            return {"messages": [mailbox.format_outbox_message(message)] if message else []}
         name = parameters.pop("status", "").lower()
         if name and name not in list(MessageStatus):
             raise InputError(f"status is {name!r:.80}, expected one of {', '.join(MessageStatus)}")

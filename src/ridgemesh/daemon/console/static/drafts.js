@@ -62,9 +62,10 @@ export class Draft {
   submitAndClear(path, createBody) {
     const postEntry = ({ values, submittedKey }) =>
       postJson(path, { ...createBody(values), idempotency_key: submittedKey });
-    const isEntrySaved = async ({ values }) => {
-      const { messages } = await getJson(`${path}?limit=10`).catch(() => ({}));
-      return messages?.find(({ recipient }) => recipient === createBody(values).to)?.text === values.text;
+    const isEntrySaved = async ({ values, submittedKey }) => {
+      const query = new URLSearchParams({ idempotency_key: submittedKey });
+      const { messages } = await getJson(`${path}?${query}`).catch(() => ({}));
+      return messages?.[0]?.text === values.text;
     };
     const requests = this.#splitText().map((entry) => this.#submitEntry(entry, { postEntry, isEntrySaved }));
     this.#returnedEntries = [];
