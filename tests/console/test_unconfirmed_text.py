@@ -111,3 +111,49 @@ def test_repeated_text_is_not_overtaken(start_node, open_console):
     route.continue_()
     expect(text).to_have_attribute("placeholder", "Message")
     assert list_texts(client) == ["First", "First", "Stop"]
+
+
+@pytest.mark.parametrize(
+    ("is_saved", "keys", "expected_messages"),
+    [
+        (False, "", [("First", True)]),
+        (False, "Second\n", [("First", True), ("Second", True)]),
+        (True, "", [("First", False), ("First", True)]),
+        (True, "Second", [("First", False), ("Second", True)]),
+    ],
+    ids=["lost", "lost_with_next_text", "saved", "saved_with_next_text"],
+)
+def test_returned_text_is_sent_with_the_options_that_the_form_shows(
+    start_node, open_console, is_saved, keys, expected_messages
+):
+    _, client = start_node("Base")
+    page = open_console(client)
+    text, route = type_during_request(page, "")
+    click_button(page, "Options")
+    page.get_by_label("Emergency").check()
+    text.press_sequentially(keys)
+    if is_saved:
+        route.fetch()
+    route.abort()
+    click_button(page, "Close")
+    expect(page.get_by_label("Emergency")).to_be_checked()
+    click_button(page, "Send")
+    expect(text).to_have_attribute("placeholder", "Message")
+    assert text.input_value() == ""
+    assert [(item["text"], item["is_emergency"]) for item in client.list_outbox()] == expected_messages
+
+
+def test_options_of_a_text_that_returns_to_a_reopened_view_are_visible(start_node, open_console):
+    page = open_console(start_node("Base")[1])
+    click_link(page, "Team 1")
+    click_button(page, "Options")
+    page.get_by_label("Emergency").check()
+    text, route = type_during_request(page, "")
+    click_link(page, "Teams")
+    expect(text).to_have_count(0)
+    for name in "Messages", "Team 1":
+        click_link(page, name)
+    expect(text).to_have_attribute("placeholder", "Sending 1…")
+    route.abort()
+    click_button(page, "Close")
+    assert page.get_by_label("Emergency").is_checked() and page.get_by_label("Emergency").is_visible()

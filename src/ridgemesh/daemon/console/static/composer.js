@@ -32,11 +32,9 @@ export function createComposer({ key, address, is_private: isPrivate }, handleSe
   const expiry = createElement("select", { "aria-label": "Expiry" }, ...expiryOptions);
   expiry.value = EXPIRY_DEFAULT_S;
   const emergency = createElement("input", { type: "checkbox" });
-  const showSendingCount = (count) => (text.placeholder = count ? `Sending ${count}…` : "Message");
-  const draft = new Draft(key, { text, expiry, emergency }, showSendingCount);
   const options = createElement(
     "div.toolbar.composer",
-    {},
+    { hidden: "" },
     expiry,
     createElement("label.line", {}, emergency, "Emergency"),
   );
@@ -45,6 +43,11 @@ export function createComposer({ key, address, is_private: isPrivate }, handleSe
     const isChanged = emergency.checked || Number(expiry.value) !== EXPIRY_DEFAULT_S;
     options.hidden = !isRequested && !isChanged;
   };
+  const showSendingCount = (count) => {
+    text.placeholder = count ? `Sending ${count}…` : "Message";
+    showOptions(!options.hidden); // A returned text brings its options back.
+  };
+  const draft = new Draft(key, { text, expiry, emergency }, showSendingCount);
   const createBody = (values) => ({
     to: address,
     text: values.text,
@@ -55,8 +58,8 @@ export function createComposer({ key, address, is_private: isPrivate }, handleSe
   /** It returns before the response, so that the form accepts the next text. */
   const submitMessage = () => {
     if (!text.value.trim()) return;
-    const submission = draft.submitAndClear("/outbox", createBody);
-    submission.finally(() => showOptions(false)).then(handleSent, showError);
+    draft.submitAndClear("/outbox", createBody).then(handleSent, showError);
+    showOptions(false);
   };
   const label = "Send a marker";
   const markerLink = createElement("a.button.add", {
@@ -64,7 +67,6 @@ export function createComposer({ key, address, is_private: isPrivate }, handleSe
     "aria-label": label,
     title: label,
   });
-  showOptions(false);
   return {
     form: createForm(
       "form.toolbar.composer",

@@ -1,6 +1,9 @@
 // Unsent form input. It survives a change of view, a reload and a closed page, and is sent at most once.
+//
+// A request has the text and the options that the form showed when Send was pressed. The texts of one form
+// reach the node in that order. A text that returns to the form changes nothing that is being typed.
 
-import { getJson, postJson } from "./api.js";
+import { getJson, postJson, RefusalError } from "./api.js";
 import { createButton } from "./dom.js";
 import { RequestQueue } from "./request_queue.js";
 
@@ -45,10 +48,10 @@ export class Draft {
     this.#queue = requestQueues.get(this.#storageKey) ?? new RequestQueue();
     requestQueues.set(this.#storageKey, this.#queue);
     this.#showSendingCount = () => showSendingCount(this.#queue.listEntries().length);
-    this.#showSendingCount();
     const activeKeys = [this.#idempotencyKey, ...this.#queue.listEntries().map((entry) => entry.submittedKey)];
     for (const entry of listUnconfirmedEntries(saved))
       if (!activeKeys.includes(entry.submittedKey)) this.#restoreEntry(entry);
+    this.#showSendingCount();
     for (const control of Object.values(controls))
       control.addEventListener("input", () => this.#handleEdit(control));
   }
@@ -60,14 +63,21 @@ export class Draft {
 
   /** Post `createBody(values)`, and free the controls at once for the next `text`. A failure puts this one back. */
   submitAndClear(path, createBody) {
-    const postEntry = ({ values, submittedKey }) =>
-      postJson(path, { ...createBody(values), idempotency_key: submittedKey });
     const isEntrySaved = async ({ values, submittedKey }) => {
       const query = new URLSearchParams({ idempotency_key: submittedKey });
       const { messages } = await getJson(`${path}?${query}`).catch(() => ({}));
       return messages?.[0]?.text === values.text;
     };
-    const requests = this.#splitText().map((entry) => this.#submitEntry(entry, { postEntry, isEntrySaved }));
+    const postEntry = async (entry) => {
+      try {
+        await postJson(path, { ...createBody(entry.values), idempotency_key: entry.submittedKey });
+      } catch (error) {
+        // The node refuses the key if it saved this text earlier, with the options of that time.
+        if (!(error instanceof RefusalError && (await isEntrySaved(entry)))) throw error;
+      }
+    };
+    const entries = this.#applyOptions(this.#splitText());
+    const requests = entries.map((entry) => this.#submitEntry(entry, { postEntry, isEntrySaved }));
     this.#returnedEntries = [];
     this.#writeValues(this.#defaults);
     this.#renewKey();
@@ -112,6 +122,20 @@ export class Draft {
     } finally {
       newestDrafts.get(this.#storageKey).#showSendingCount();
     }
+  }
+
+  /**
+   * Return `entries` with the options that the form shows. If no entry has them yet, they were chosen for
+   * these texts, which therefore get new keys. Otherwise a returned text keeps its key, so it is saved only once.
+   */
+  #applyOptions(entries) {
+    const values = this.#readValues();
+    const optionNames = Object.keys(values).filter((name) => name !== "text");
+    const hasOptions = (entry) => optionNames.every((name) => entry.values[name] === values[name]);
+    return entries.map((entry, index) => ({
+      values: { ...values, text: entry.values.text },
+      submittedKey: entries.some(hasOptions) ? entry.submittedKey : `${this.#idempotencyKey}:${index}`,
+    }));
   }
 
   /** Return the `text` control as entries: the returned ones that it has as whole lines, and new ones for the rest. */
