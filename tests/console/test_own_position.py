@@ -1,8 +1,11 @@
 """A position from the browser is neither older nor other than the page claims."""
 
+import time
+
 import pytest
 from playwright.sync_api import expect
-from support.browser import click_button, click_link
+from support.browser import PHONE, click_button, click_link
+from support.processes import wait_until
 
 pytestmark = pytest.mark.browser
 
@@ -31,3 +34,24 @@ def test_marker_has_a_fix_from_after_the_tap(start_node, open_console, is_form_c
         if is_form_closed:
             click_button(page, "Cancel")
             expect(page.locator(".marker-form")).to_have_count(0)
+
+
+def report_position(client, age_s):
+    client.send_message(
+        {"to": "Base", "location": {"lat": 46.1, "lon": 7.1}, "fix_time_s": time.time() - age_s}
+    )
+
+
+def test_sos_has_the_browser_fix_if_its_view_opens_without_the_node(start_node, open_console):
+    _, client = start_node("Team 1")
+    report_position(client, age_s=86_400)
+    page = open_console(client, PHONE)
+    set_browser_latitude(page, 46.5)
+    expect(page.get_by_role("link", name="Not delivered")).to_be_visible()
+    page.route("**/api/v1/**", lambda route: route.abort())
+    expect(page.locator("#link-state")).to_have_text("Node not responding")
+    click_link(page, "SOS")
+    expect(page.locator("#sos-position")).to_contain_text("from this browser")
+    click_button(page, "Send SOS")
+    page.unroute_all()
+    assert wait_until(client.list_sos_alerts)[0]["location"]["lat"] == pytest.approx(46.5)

@@ -80,7 +80,8 @@ export class MarkerForm {
 
   /** Show the point as the node reads it, so that a typing error is seen before it is sent. */
   async refreshForm(map, positions, ownAddress) {
-    this.#ownPosition.updatePosition(positions, ownAddress, this.#isAwaitingFix);
+    this.#ownPosition.updatePosition(positions, ownAddress);
+    if (this.#isAwaitingFix && !this.#ownPosition.getNodeLocation()) this.#ownPosition.startWatching();
     const ownLocation = this.#ownPosition.getNodeLocation() ?? this.#ownPosition.getBrowserLocation();
     if (this.#isAwaitingFix && ownLocation) this.setLocation(ownLocation);
     const [kind, text] = [this.#kind.value, this.#coordinates.value];

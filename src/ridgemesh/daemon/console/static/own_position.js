@@ -13,10 +13,12 @@ export class OwnPosition {
   #watchId = null;
   #watchedFix = null; // From the present watch.
 
-  /** `positions` is the list that the API returns. The browser is asked only if `shouldWatch`. */
-  updatePosition(positions, ownAddress, shouldWatch) {
+  /** `positions` is the list that the API returns. */
+  updatePosition(positions, ownAddress) {
     this.nodePosition = positions.find(({ address }) => address === ownAddress);
-    if (!shouldWatch || this.getNodeLocation()) return;
+  }
+
+  startWatching() {
     const saveFix = (fix) => {
       // A fix derived from the network address can be many kilometers off.
       if (fix.coords.accuracy <= BROWSER_ACCURACY_MAX_M) browserFix = this.#watchedFix = fix;
@@ -42,11 +44,10 @@ export class OwnPosition {
     return position && getAgeS(position.fixed_at_s) <= FRESH_FIX_AGE_MAX_S ? position.location : null;
   }
 
-  /** Return the browser's `location` and `fixed_at_s`, or null if the node's fix is fresh or may be newer. */
+  /** Return the browser's `location` and `fixed_at_s`, or null if the node's fix is fresh or newer. */
   getBrowserPosition(fix = browserFix) {
     if (this.getNodeLocation() || !fix) return null;
     const ageS = Math.max(0, Date.now() - fix.timestamp) / 1000;
-    if (this.nodePosition === null && ageS > FRESH_FIX_AGE_MAX_S) return null;
     if (this.nodePosition && ageS > getAgeS(this.nodePosition.fixed_at_s)) return null;
     const { latitude, longitude, altitude, accuracy } = fix.coords;
     const location = { lat: latitude, lon: longitude, altitude_m: altitude ?? 0, accuracy_m: accuracy };

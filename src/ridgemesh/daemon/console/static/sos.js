@@ -17,6 +17,7 @@ import { OwnPosition } from "./own_position.js";
 import { getLastAlert, listUnsavedAlerts, submitAlert } from "./sos_queue.js";
 
 const REPEAT_INTERVAL_MIN_S = 60;
+const POSITION_INTERVAL_MS = 1000;
 const DEFAULT_HINT = "One tap alerts the coordinators on duty.";
 const STATE_CHIPS = {
   open: ["danger", "Not acknowledged"],
@@ -85,6 +86,7 @@ export function createView(selection, state) {
   function describePosition() {
     const browserPosition = ownPosition.getBrowserPosition();
     const fix = browserPosition ?? ownPosition.nodePosition;
+    if (fix === null) return []; // The node has not responded yet, and will add its own position.
     if (!fix) return ["No position is known. Describe where you are."];
     const source = browserPosition ? "from this browser, " : "";
     return [`Position: ${formatCoordinates(fix.location)}, ${source}`, createAge(fix.fixed_at_s)];
@@ -126,6 +128,10 @@ export function createView(selection, state) {
     text,
     createElement("div", {}, hint, position),
   );
+  // The position must not depend on `refreshView`, which is not called while the node is unreachable.
+  const renderPosition = () => position.replaceChildren(...describePosition());
+  const positionTimer = setInterval(renderPosition, POSITION_INTERVAL_MS);
+  if (state.status.role === "handheld") ownPosition.startWatching();
   return {
     elements: [createElement("section.scroll", {}, createElement("div.page.stack", {}, composer, list))],
     async refreshView() {
@@ -135,10 +141,12 @@ export function createView(selection, state) {
       const createCard = (alert) => createAlertCard(alert, state.status.role === "coordinator");
       renderList(list, state.alerts, createCard, (alert) => alert.notice_id);
       const { positions } = await getJson("/positions");
-      const { address, role } = state.status;
-      ownPosition.updatePosition(positions, address, list.isConnected && role === "handheld");
-      position.replaceChildren(...describePosition());
+      ownPosition.updatePosition(positions, state.status.address);
+      renderPosition();
     },
-    closeView: () => ownPosition.stopWatching(),
+    closeView() {
+      clearInterval(positionTimer);
+      ownPosition.stopWatching();
+    },
   };
 }
