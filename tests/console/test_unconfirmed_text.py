@@ -157,3 +157,41 @@ def test_options_of_a_text_that_returns_to_a_reopened_view_are_visible(start_nod
     route.abort()
     click_button(page, "Close")
     assert page.get_by_label("Emergency").is_checked() and page.get_by_label("Emergency").is_visible()
+
+
+@pytest.mark.parametrize("is_returned", [False, True], ids=["sending", "returned"])
+def test_typing_in_another_tab_does_not_erase_an_unconfirmed_text(start_node, open_console, is_returned):
+    page = open_console(start_node("Base")[1])
+    click_link(page, "Team 1")
+    other_page = page.context.new_page()
+    other_page.goto(page.url)
+    other_text = other_page.get_by_label("Message", exact=True)
+    expect(other_text).to_be_visible()
+    _, route = type_during_request(page, "")
+    if is_returned:
+        route.abort()
+        click_button(page, "Close")
+    wait_until(lambda: other_page.evaluate("JSON.stringify(localStorage).includes('submittedKey')"))
+    page.close()
+    other_text.fill("Second")
+    other_page.reload()
+    assert other_text.input_value() == "First\nSecond"
+    other_text.fill("Third")
+    other_page.reload()
+    assert other_text.input_value() == "Third"
+
+
+def test_texts_return_in_the_order_in_which_they_were_sent(start_node, open_console):
+    page = open_console(start_node("Base")[1])
+    click_link(page, "Team 1")
+    text, routes = page.get_by_label("Message", exact=True), []
+    page.route("**/api/v1/outbox", lambda route: routes.append(route))
+    text.press_sequentially("First\nSecond\n")
+    wait_until(lambda: page.wait_for_timeout(10) or routes)
+    routes[0].fetch()
+    wait_until(lambda: page.wait_for_timeout(10) or len(routes) == 2)
+    routes[1].abort()
+    expect(text).to_have_attribute("placeholder", "Sending 1…")
+    routes[0].abort()
+    expect(text).to_have_attribute("placeholder", "Message")
+    assert text.input_value() == "First\nSecond\n"

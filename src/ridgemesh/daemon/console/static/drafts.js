@@ -9,9 +9,12 @@ import { RequestQueue } from "./request_queue.js";
 
 const newestDrafts = new Map(); // By storage key. A view that is opened again has new controls.
 const requestQueues = new Map(); // By storage key: what this page has cleared and is still sending.
+let lastSequenceNumber = 0;
 
 const getProperty = (control) => (control.type === "checkbox" ? "checked" : "value");
 const listUnconfirmedEntries = (saved) => [saved?.unconfirmed ?? []].flat(); // 0.3.0 stored one entry.
+const omitEntries = (entries, omittedEntries) =>
+  entries.filter((entry) => !omittedEntries.some((other) => other.submittedKey === entry.submittedKey));
 export const generateKey = () => crypto.getRandomValues(new Uint32Array(4)).join("-");
 
 export function saveItem(storageKey, value) {
@@ -25,7 +28,8 @@ export function saveItem(storageKey, value) {
 /**
  * `controls` maps names to form controls, whose present values are the defaults.
  * The idempotency key is stored with the values and replaced at each edit, so only a retry reuses it.
- * An entry is the `values` and the `submittedKey` of one text. `showSendingCount` gets the number of unconfirmed ones.
+ * An entry is the `values`, the `submittedKey` and, once submitted, the `sequenceNumber` of one text.
+ * `showSendingCount` gets the number of unconfirmed ones.
  */
 export class Draft {
   #storageKey;
@@ -48,9 +52,8 @@ export class Draft {
     this.#queue = requestQueues.get(this.#storageKey) ?? new RequestQueue();
     requestQueues.set(this.#storageKey, this.#queue);
     this.#showSendingCount = () => showSendingCount(this.#queue.listEntries().length);
-    const activeKeys = [this.#idempotencyKey, ...this.#queue.listEntries().map((entry) => entry.submittedKey)];
-    for (const entry of listUnconfirmedEntries(saved))
-      if (!activeKeys.includes(entry.submittedKey)) this.#restoreEntry(entry);
+    const activeEntries = [{ submittedKey: this.#idempotencyKey }, ...this.#listOwnEntries()];
+    for (const entry of omitEntries(listUnconfirmedEntries(saved), activeEntries)) this.#restoreEntry(entry);
     this.#showSendingCount();
     for (const control of Object.values(controls))
       control.addEventListener("input", () => this.#handleEdit(control));
@@ -78,9 +81,10 @@ export class Draft {
     };
     const entries = this.#applyOptions(this.#splitText());
     const requests = entries.map((entry) => this.#submitEntry(entry, { postEntry, isEntrySaved }));
+    const replacedEntries = this.#returnedEntries;
     this.#returnedEntries = [];
     this.#writeValues(this.#defaults);
-    this.#renewKey();
+    this.#renewKey(replacedEntries);
     this.#showSendingCount();
     return Promise.all(requests);
   }
@@ -114,7 +118,7 @@ export class Draft {
     try {
       await this.#queue.submitEntry(entry, callbacks);
       const saved = this.#loadDraft();
-      const unconfirmed = listUnconfirmedEntries(saved).filter((other) => other.submittedKey !== entry.submittedKey);
+      const unconfirmed = omitEntries(listUnconfirmedEntries(saved), [entry]);
       if (saved) saveItem(this.#storageKey, { ...saved, unconfirmed });
     } catch (error) {
       newestDrafts.get(this.#storageKey).#restoreEntry(entry);
@@ -134,6 +138,7 @@ export class Draft {
     const hasOptions = (entry) => optionNames.every((name) => entry.values[name] === values[name]);
     return entries.map((entry, index) => ({
       values: { ...values, text: entry.values.text },
+      sequenceNumber: (lastSequenceNumber = Math.max(Date.now(), lastSequenceNumber + 1)),
       submittedKey: entries.some(hasOptions) ? entry.submittedKey : `${this.#idempotencyKey}:${index}`,
     }));
   }
@@ -157,11 +162,12 @@ export class Draft {
     return entries;
   }
 
-  /** Put `entry` back, below the texts that have already returned and above what was typed since. */
+  /** Put `entry` back, below the earlier texts that have returned and above what was typed since. */
   #restoreEntry(entry) {
     const entries = this.#splitText();
-    entries.splice(entries.indexOf(this.#returnedEntries.at(-1)) + 1, 0, entry);
-    this.#returnedEntries.push(entry);
+    const previous = this.#returnedEntries.findLast((other) => !(other.sequenceNumber > entry.sequenceNumber));
+    entries.splice(entries.indexOf(previous) + 1, 0, entry);
+    this.#returnedEntries.splice(this.#returnedEntries.indexOf(previous) + 1, 0, entry);
     const edits = Object.entries(this.#readValues()).filter(([name, value]) => value !== this.#defaults[name]);
     const texts = entries.map(({ values }) => values.text);
     if (this.#returnedEntries.includes(entries.at(-1))) texts.push(""); // The next key starts a new text.
@@ -177,24 +183,32 @@ export class Draft {
   /** A returned text becomes a new message if it or an option is edited. */
   #handleEdit(control) {
     const entries = control === this.#controls.text ? this.#splitText() : [];
-    this.#returnedEntries = this.#returnedEntries.filter((entry) => entries.includes(entry));
-    this.#renewKey();
+    const editedEntries = omitEntries(this.#returnedEntries, entries);
+    this.#returnedEntries = omitEntries(this.#returnedEntries, editedEntries);
+    this.#renewKey(editedEntries);
   }
 
-  #renewKey() {
+  #renewKey(removedEntries) {
     this.#idempotencyKey = generateKey();
-    this.#saveValues();
+    this.#saveValues(removedEntries);
+  }
+
+  #listOwnEntries() {
+    return [...this.#queue.listEntries(), ...this.#returnedEntries];
   }
 
   #loadDraft() {
     return JSON.parse(localStorage.getItem(this.#storageKey));
   }
 
-  #saveValues() {
+  /** All tabs share `unconfirmed`, so an entry leaves it only if it is confirmed or in `removedEntries`. */
+  #saveValues(removedEntries = []) {
+    const ownEntries = this.#listOwnEntries();
+    const otherEntries = omitEntries(listUnconfirmedEntries(this.#loadDraft()), [...ownEntries, ...removedEntries]);
     saveItem(this.#storageKey, {
       values: this.#readValues(),
       idempotencyKey: this.#idempotencyKey,
-      unconfirmed: this.#queue.listEntries(),
+      unconfirmed: [...otherEntries, ...ownEntries],
       returnedEntries: this.#returnedEntries,
     });
   }
