@@ -1,11 +1,12 @@
 """A position from the browser is neither older nor other than the page claims."""
 
+import sys
 import time
 
 import pytest
 from playwright.sync_api import expect
 from support.browser import PHONE, click_button, click_link
-from support.processes import wait_until
+from support.processes import RUN_WITH_CLOCK_ERROR, start_process, wait_until
 
 pytestmark = pytest.mark.browser
 
@@ -55,3 +56,50 @@ def test_sos_has_the_browser_fix_if_its_view_opens_without_the_node(start_node, 
     click_button(page, "Send SOS")
     page.unroute_all()
     assert wait_until(client.list_sos_alerts)[0]["location"]["lat"] == pytest.approx(46.5)
+
+
+def open_sos_view(open_console, client):
+    page = open_console(client, PHONE)
+    set_browser_latitude(page, 46.5)
+    click_link(page, "SOS")
+    expect(page.locator("#sos-position")).to_contain_text("from this browser")
+    return page
+
+
+@pytest.mark.parametrize(("is_clock_shared", "is_rebooted"), [(False, False), (True, False), (False, True)])
+def test_queued_sos_keeps_its_fix_and_age_across_a_clock_step(
+    start_node, open_console, tmp_path, is_clock_shared, is_rebooted
+):
+    step_s = 7200
+    process, client = start_node("Team 1")
+    report_position(client, age_s=1800)
+    page = open_sos_view(open_console, client)
+    process.kill()
+    process.wait()
+    if is_clock_shared:
+        page.clock.set_system_time(time.time() + step_s)
+    click_button(page, "Send SOS")
+    script = RUN_WITH_CLOCK_ERROR
+    if is_rebooted:
+        script = (
+            f"import ridgemesh.daemon.host as host; host.SystemHost.get_boot_id = lambda _: 'next'{script}"
+        )
+    with start_process([sys.executable, "-c", script, step_s, "run", tmp_path / "Team 1"]):
+        wait_until(client.is_running)
+        (alert,) = wait_until(client.list_sos_alerts)
+    assert alert["location"]["lat"] == pytest.approx(46.5) and alert["fix_age_s"] < 600
+
+
+@pytest.mark.parametrize(
+    ("node_fix_age_s", "expected_lat"), [(0, 46.1), (200, 46.1), (900, 46.5)], ids=["fresh", "newer", "older"]
+)
+def test_age_of_a_fix_includes_the_delay_of_its_request(start_node, node_fix_age_s, expected_lat):
+    _, client = start_node("Team 1")
+    report_position(client, node_fix_age_s)
+    daemon = client.get_status()["daemon"]
+    fix_age = {"boot_id": daemon["boot_id"], "host_uptime_s": daemon["host_uptime_s"] - 600, "age_s": 1}
+    request = {"location": {"lat": 46.5, "lon": 7.8}, "idempotency_key": "key"}
+    alert = client.send_sos(request | {"fix_age": fix_age})
+    assert alert["location"]["lat"] == pytest.approx(expected_lat)
+    assert alert["fix_age_s"] == pytest.approx(min(node_fix_age_s, 600), abs=60)
+    assert client.send_sos(request | {"fix_age": fix_age | {"age_s": 2}})["notice_id"] == alert["notice_id"]

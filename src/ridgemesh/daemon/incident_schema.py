@@ -82,11 +82,20 @@ class GroupRecord(GroupSummaryRecord):
     answers: list[AnswerRecord]
 
 
+class FixAge(TypedDict):
+    """The age of a fix, independent of the node's wall clock. `age_s` counts after a reboot of its host."""
+
+    boot_id: Text
+    host_uptime_s: Number
+    age_s: Number
+
+
 class SosRequest(TypedDict, total=False):
     to: Names
     text: Text
     location: dict[str, Any]
     fix_time_s: Number
+    fix_age: FixAge
     expiry_s: Number
     idempotency_key: Text
 

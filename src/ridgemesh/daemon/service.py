@@ -147,7 +147,7 @@ class NodeService:
         server = HttpServer(
             token,
             f"this {context.role.name.lower()} has no such resource",
-            partial(self._register_incident_routes, mailbox=mailbox) if mailbox else None,
+            partial(self._register_incident_routes, mailbox=mailbox, context=context) if mailbox else None,
         )
         NodeApi(server, partial(self._collect_status, context), mailbox, self._broker)
         register_membership_routes(server, self._driver)
@@ -255,7 +255,7 @@ class NodeService:
                 config.caltopo_url, config.caltopo_connect_key, mailbox.messenger, arbiter
             )
 
-    def _register_incident_routes(self, server: HttpServer, mailbox: Mailbox) -> None:
+    def _register_incident_routes(self, server: HttpServer, mailbox: Mailbox, context: NodeContext) -> None:
         from ridgemesh.daemon.api.field import FieldApi
         from ridgemesh.daemon.api.incident import IncidentApi
         from ridgemesh.daemon.api.teams import TeamApi
@@ -264,7 +264,10 @@ class NodeService:
 
         Console(server, self._provisioned.config, self._provisioned.layout.directory)
         tracker = cast("PositionTracker | None", self._integrations.get("gpsd"))
-        incident_api = IncidentApi(server, mailbox, lambda: tracker.get_fix() if tracker else None)
+        assert context.endpoint and context.endpoint.host
+        incident_api = IncidentApi(
+            server, mailbox, lambda: tracker.get_fix() if tracker else None, context.endpoint.host
+        )
         TimelineApi(server, mailbox, self._provisioned.layout.database)
         FieldApi(server, mailbox, incident_api.find_own_position)
         TeamApi(server, mailbox, self._provisioned.config.overdue_after_s)
@@ -281,6 +284,8 @@ class NodeService:
         daemon["utc_s"] = time.time()
         if context.endpoint is not None:
             daemon["is_checking_database"] = self.is_checking_database
+            if host := context.endpoint.host:
+                daemon |= {"boot_id": host.get_boot_id(), "host_uptime_s": host.get_uptime_s()}
         if self._provisioned.config.listen is not None:
             daemon["console_address"] = str(self._provisioned.config.listen)
         if self._modem is not None:

@@ -26,6 +26,7 @@ from ridgemesh.daemon.api.validation import (
 from ridgemesh.daemon.incident_schema import (
     ConversationRecord,
     DeliveryRecord,
+    FixAge,
     GroupRecord,
     GroupRequest,
     GroupSummaryRecord,
@@ -40,6 +41,7 @@ from ridgemesh.incident.groups import GroupMessage, GroupService
 from ridgemesh.incident.markers import is_marker_removed
 from ridgemesh.incident.sos import SosAlert, SosService
 from ridgemesh.incident.sos_repeats import is_nearby_alerted
+from ridgemesh.messaging.clock import HostPort
 from ridgemesh.messaging.delivery.fanout import BATCH_SIZE
 from ridgemesh.messaging.model import (
     COMMAND_RECIPIENT,
@@ -72,7 +74,9 @@ class IncidentApi:
         server: HttpServer,
         mailbox: Mailbox,
         get_fix: Callable[[], tuple[Location, float] | None],
+        host: HostPort,
     ) -> None:
+        self._host = host
         self._mailbox = mailbox
         self._store = mailbox.store
         self._context = mailbox.messenger.context
@@ -212,24 +216,35 @@ class IncidentApi:
     async def _send_alert(self, request: Request) -> SosRecord:
         context = self._context
         values = parse_body(request, SosRequest)
+        fix_age = values.pop("fix_age", None)  # It grows between the repetitions of one request.
         if previous := self._mailbox.resolve_idempotency_key("sos", values):
             return self._format_alert(self._sos.get_alert(get_notice(previous).notice_id))
         recipients = [resolve_address(name, context.roster) for name in values.pop("to", ())]
         if "fix_time_s" in values and "location" not in values:
             raise InputError("fix_time_s requires a location")
-        fix_time_s = values.pop("fix_time_s", context.get_utc_s())
+        if fix_age and ("fix_time_s" in values or "location" not in values):
+            raise InputError("fix_age requires a location, and excludes fix_time_s")
+        utc_s = context.get_utc_s()
+        fix_time_s = utc_s - self._measure_fix_age_s(fix_age) if fix_age else values.pop("fix_time_s", utc_s)
         position = (
             Position(context.identity.address, parse_location(values.pop("location")), fix_time_s)
             if "location" in values
             else None
         )
-        # A console that was cut off sends its last fix, and the node may have got a newer one since.
-        if position is None or context.get_utc_s() - fix_time_s > _FRESH_FIX_AGE_MAX_S:
+        # A console sends its last fix in any case, since a restart can take the GPS fix from the node.
+        if position is None or fix_age or utc_s - fix_time_s > _FRESH_FIX_AGE_MAX_S:
             own_position = self.find_own_position()
-            if position is None or (own_position and own_position.fixed_at_s > fix_time_s):
+            threshold_s = min(fix_time_s, utc_s - _FRESH_FIX_AGE_MAX_S)
+            if position is None or (own_position and own_position.fixed_at_s > threshold_s):
                 position = own_position
         with self._mailbox.open_submission() as now_s:
             return self._format_alert(self._sos.send_alert(position, now_s, recipients=recipients, **values))
+
+    def _measure_fix_age_s(self, fix_age: FixAge) -> float:
+        """The uptime includes the time for which the request waited, and no step of a clock changes it."""
+        age_s = self._host.get_uptime_s() - fix_age["host_uptime_s"]
+        is_measured = fix_age["boot_id"] == self._host.get_boot_id() and age_s >= 0
+        return age_s if is_measured else max(0.0, fix_age["age_s"])
 
     async def _get_alert(self, request: Request, notice_id: str) -> SosRecord:
         return self._format_alert(self._sos.get_alert(_parse_notice_id(notice_id)))

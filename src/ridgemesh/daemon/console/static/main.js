@@ -19,6 +19,7 @@ import * as network from "./network.js";
 import * as sos from "./sos.js";
 import { retryUnsavedAlerts } from "./sos_queue.js";
 import * as teams from "./teams.js";
+import { setHostUptime } from "./timestamps.js";
 import { renderWarnings } from "./warnings.js";
 
 const VIEW_MODULES = new Map(Object.entries({ messages, map, teams, groups, incidents, network, sos }));
@@ -78,6 +79,8 @@ async function fetchStatus() {
   let linkState = ["danger", "Node not responding"];
   try {
     const status = await getJson("/status");
+    setNodeTime(status.daemon.utc_s);
+    setHostUptime(status.daemon);
     linkState = describeLink(status);
     return status;
   } catch (error) {
@@ -112,7 +115,6 @@ async function refreshState() {
     ownAssignment: teamList.own_assignment,
     ownTeam: teamList.own_team,
   });
-  setNodeTime(status.daemon.utc_s);
   await network.refreshFaults(status);
 }
 

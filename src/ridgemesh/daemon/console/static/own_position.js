@@ -1,12 +1,18 @@
 // This device's position: the node's fix if it is fresh, and otherwise the newer of it and the browser's.
+//
+// A fix is used with its true age. Where no age can be sent, it must come from after the person's request.
 
 import { requestRefresh } from "./api.js";
 import { getAgeS, getNodeTimeS } from "./format.js";
+import { createTimestamp, measureAgeS } from "./timestamps.js";
 
 const FRESH_FIX_AGE_MAX_S = 60;
 const BROWSER_ACCURACY_MAX_M = 500;
 
 let browserFix = null; // Outlives a view, because the browser may get no further fix.
+
+/** Return the `location` and the `timestamp` of the browser's last fix, or null. */
+export const getBrowserFix = () => browserFix;
 
 export class OwnPosition {
   nodePosition = null; // Null until `updatePosition`, and then undefined if the node has none.
@@ -19,9 +25,13 @@ export class OwnPosition {
   }
 
   startWatching() {
-    const saveFix = (fix) => {
+    const saveFix = ({ coords: { latitude, longitude, altitude, accuracy }, timestamp: timeMs }) => {
       // A fix derived from the network address can be many kilometers off.
-      if (fix.coords.accuracy <= BROWSER_ACCURACY_MAX_M) browserFix = this.#watchedFix = fix;
+      if (accuracy > BROWSER_ACCURACY_MAX_M) return;
+      browserFix = this.#watchedFix = {
+        location: { lat: latitude, lon: longitude, altitude_m: altitude ?? 0, accuracy_m: accuracy },
+        timestamp: createTimestamp(Math.max(0, Date.now() - timeMs) / 1000),
+      };
       requestRefresh();
     };
     this.#watchId ??= navigator.geolocation?.watchPosition(saveFix, null, { enableHighAccuracy: true });
@@ -47,10 +57,8 @@ export class OwnPosition {
   /** Return the browser's `location` and `fixed_at_s`, or null if the node's fix is fresh or newer. */
   getBrowserPosition(fix = browserFix) {
     if (this.getNodeLocation() || !fix) return null;
-    const ageS = Math.max(0, Date.now() - fix.timestamp) / 1000;
+    const ageS = measureAgeS(fix.timestamp);
     if (this.nodePosition && ageS > getAgeS(this.nodePosition.fixed_at_s)) return null;
-    const { latitude, longitude, altitude, accuracy } = fix.coords;
-    const location = { lat: latitude, lon: longitude, altitude_m: altitude ?? 0, accuracy_m: accuracy };
-    return { location, fixed_at_s: Math.max(1, getNodeTimeS() - ageS) };
+    return { location: fix.location, fixed_at_s: getNodeTimeS() - ageS };
   }
 }

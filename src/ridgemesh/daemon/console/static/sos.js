@@ -13,7 +13,7 @@ import { createDeliveryRow } from "./delivery.js";
 import { createAge, createButton, createChip, createElement, createLine, renderList } from "./dom.js";
 import { Draft } from "./drafts.js";
 import { formatName, formatTime, getAgeS } from "./format.js";
-import { OwnPosition } from "./own_position.js";
+import { getBrowserFix, OwnPosition } from "./own_position.js";
 import { getLastAlert, listUnsavedAlerts, submitAlert } from "./sos_queue.js";
 
 const REPEAT_INTERVAL_MIN_S = 60;
@@ -107,8 +107,9 @@ export function createView(selection, state) {
       hint.textContent = "Your SOS is already active. To send another now, add a text.";
       return;
     }
-    const fix = ownPosition.getBrowserPosition(); // An SOS never waits for a fix.
-    const submission = submitAlert({ text: text.value, location: fix?.location, fix_time_s: fix?.fixed_at_s });
+    // An SOS never waits for a fix. The node chooses between this one and its own, as `describePosition` does.
+    const fix = getBrowserFix();
+    const submission = submitAlert({ text: text.value, location: fix?.location }, fix?.timestamp);
     draft.reset();
     hint.textContent = DEFAULT_HINT;
     await submission;

@@ -3,6 +3,7 @@
 import { postJson, RefusalError, requestRefresh, waitForDelay } from "./api.js";
 import { showError } from "./dom.js";
 import { generateKey, saveItem } from "./drafts.js";
+import { formatFixAge } from "./timestamps.js";
 
 const STORAGE_KEY = "unsaved-sos";
 const RETRY_INTERVAL_MS = 1000;
@@ -30,10 +31,10 @@ export function discardUnsavedAlert({ request }) {
 }
 
 /** Return once the node has saved or refused `request`, or its first attempt has failed. */
-export function submitAlert(request) {
+export function submitAlert(request, fixTimestamp) {
   saveEntries([
     ...entries,
-    { request: { ...request, idempotency_key: generateKey() }, queuedAtMs: Date.now() },
+    { request: { ...request, idempotency_key: generateKey() }, fixTimestamp, queuedAtMs: Date.now() },
   ]);
   return postEntries();
 }
@@ -42,7 +43,8 @@ async function postEntry(entry) {
   try {
     if (Date.now() - entry.queuedAtMs > REQUEST_LIFETIME_MS)
       throw new RefusalError("It did not reach this node within 6 hours.");
-    lastAlert = await postJson("/sos", entry.request);
+    const fixAge = entry.fixTimestamp && formatFixAge(entry.fixTimestamp);
+    lastAlert = await postJson("/sos", { ...entry.request, fix_age: fixAge });
   } catch (error) {
     entry.error = error.message;
     if (!(error instanceof RefusalError)) return requestRefresh();
