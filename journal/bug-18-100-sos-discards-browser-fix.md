@@ -8,6 +8,6 @@
 
 **Fix.** The page sends the newer fix with its real time, and keeps the browser's fix across views. A page that was cut off may not know the node's newest fix, so the node compares the two again.
 
-**Cost.** In `POST /sos`, a newer position of the node replaces a `location` that is over a minute old. A reload still discards the fix of the browser.
+**Cost.** In `POST /sos`, a newer position of the node replaces a `location` that is over a minute old. A reload discarded the fix of the browser until [it was stored](bug-19-88-reload-discards-fix.md).
 
 **Tests.** The two SOS tests in `tests/console/test_stale_state.py`. No real phone was tested.

@@ -103,3 +103,14 @@ def test_age_of_a_fix_includes_the_delay_of_its_request(start_node, node_fix_age
     assert alert["location"]["lat"] == pytest.approx(expected_lat)
     assert alert["fix_age_s"] == pytest.approx(min(node_fix_age_s, 600), abs=60)
     assert client.send_sos(request | {"fix_age": fix_age | {"age_s": 2}})["notice_id"] == alert["notice_id"]
+
+
+def test_sos_has_the_fix_from_before_a_reload(start_node, open_console):
+    _, client = start_node("Team 1")
+    report_position(client, age_s=86_400)
+    page = open_sos_view(open_console, client)
+    page.add_init_script("navigator.geolocation.watchPosition = () => 1")  # The browser gets no further fix.
+    page.reload()
+    expect(page.locator("#sos-position")).to_contain_text("Position")
+    click_button(page, "Send SOS")
+    assert wait_until(client.list_sos_alerts)[0]["location"]["lat"] == pytest.approx(46.5)

@@ -3,16 +3,28 @@
 // A fix is used with its true age. Where no age can be sent, it must come from after the person's request.
 
 import { requestRefresh } from "./api.js";
+import { saveItem } from "./drafts.js";
 import { getAgeS, getNodeTimeS } from "./format.js";
 import { createTimestamp, measureAgeS } from "./timestamps.js";
 
 const FRESH_FIX_AGE_MAX_S = 60;
 const BROWSER_ACCURACY_MAX_M = 500;
+const STORAGE_KEY = "browser-fix";
+const CLOCK_ERROR_MAX_S = 30;
 
-let browserFix = null; // Outlives a view, because the browser may get no further fix.
+let browserFix = null;
 
-/** Return the `location` and the `timestamp` of the browser's last fix, or null. */
-export const getBrowserFix = () => browserFix;
+/**
+ * Return the `location` and the `timestamp` of the browser's last fix, or null. It outlives a view and a reload,
+ * because the browser may get no further fix. A stored fix from the future has no known age.
+ */
+export function getBrowserFix() {
+  const storedFix = JSON.parse(localStorage.getItem(STORAGE_KEY));
+  if (!storedFix) return browserFix;
+  const ageS = measureAgeS(storedFix.timestamp);
+  const isNewest = !browserFix || ageS < measureAgeS(browserFix.timestamp);
+  return isNewest && ageS > -CLOCK_ERROR_MAX_S ? storedFix : browserFix;
+}
 
 export class OwnPosition {
   nodePosition = null; // Null until `updatePosition`, and then undefined if the node has none.
@@ -32,6 +44,7 @@ export class OwnPosition {
         location: { lat: latitude, lon: longitude, altitude_m: altitude ?? 0, accuracy_m: accuracy },
         timestamp: createTimestamp(Math.max(0, Date.now() - timeMs) / 1000),
       };
+      saveItem(STORAGE_KEY, browserFix);
       requestRefresh();
     };
     this.#watchId ??= navigator.geolocation?.watchPosition(saveFix, null, { enableHighAccuracy: true });
@@ -55,7 +68,7 @@ export class OwnPosition {
   }
 
   /** Return the browser's `location` and `fixed_at_s`, or null if the node's fix is fresh or newer. */
-  getBrowserPosition(fix = browserFix) {
+  getBrowserPosition(fix = getBrowserFix()) {
     if (this.getNodeLocation() || !fix) return null;
     const ageS = measureAgeS(fix.timestamp);
     if (this.nodePosition && ageS > getAgeS(this.nodePosition.fixed_at_s)) return null;
