@@ -177,6 +177,7 @@ def test_draft_that_is_typed_during_a_slow_send_is_kept(start_node, open_console
             click_link(page, name)
         text.fill("No pulse")
     expect(page.locator(".message .text")).to_have_text("No")
+    expect(text).to_have_attribute("placeholder", "Message")  # The confirmation can follow the response.
     page.reload()
     assert text.input_value() == "No pulse"
 
@@ -259,26 +260,3 @@ def test_filtered_download_names_its_search(start_node, open_console):
     with page.expect_download() as download:
         click_button(page, "CSV")
     assert download.value.suggested_filename == "Lost hiker (only matches of glove).csv"
-
-
-def test_order_that_waits_for_a_second_copy_does_not_time_out(start_node, open_console):
-    _, client = start_node("Base")
-    page = open_console(client)
-    page.clock.install()
-    click_link(page, "Team 1")
-    status, held_routes = client.get_status(), []
-    status["incident_log"]["unreplicated_entry_count"] = 1
-    page.route("**/api/v1/status", lambda route: route.fulfill(json=status))
-    page.route("**/api/v1/outbox", lambda route: held_routes.append(route))
-    page.evaluate("""async () => {
-        const { postJson } = await import("/static/api.js");
-        const startTimer = setTimeout;
-        window.timeoutCount = 0;
-        window.setTimeout = (handler, ms) => ((window.timeoutCount += ms === 20000), startTimer(handler, ms));
-        window.result = postJson("/outbox", { to: "Team 1", text: "Turn back" }).then((m) => m.text, String);
-    }""")
-    for timeout_count in range(2, 6):
-        page.clock.fast_forward(10_000)
-        wait_until(lambda expected=timeout_count: page.evaluate("window.timeoutCount") >= expected)
-    held_routes[0].continue_()
-    assert page.evaluate("window.result") == "Turn back"

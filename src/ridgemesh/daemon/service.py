@@ -153,9 +153,9 @@ class NodeService:
         register_membership_routes(server, self._driver)
         register_operations_routes(server, self._driver, context.roster, self._provisioned.layout.sites)
         if mailbox and (replica := cast("EndpointNode", self._driver.node).replica):
-            from ridgemesh.daemon.api.replication import wait_for_replica
+            from ridgemesh.daemon.api.replication import DeferredConfirmations
 
-            server.after_request(partial(wait_for_replica, replica.commits))
+            DeferredConfirmations(server, replica.commits)
         return server
 
     async def _start_server(self, server: HttpServer, resources: ExitStack) -> int:

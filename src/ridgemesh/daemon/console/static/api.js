@@ -1,6 +1,8 @@
 // The node's HTTP API. The token travels in a header, never in a cookie, so no other site can use it.
 
+const API_PREFIX = "/api/v1";
 const REQUEST_TIMEOUT_MS = 20_000;
+const CONFIRMATION_INTERVAL_MS = 500;
 
 export class AuthenticationError extends Error {}
 
@@ -19,9 +21,10 @@ export function waitForDelay(delayMs) {
 }
 
 export async function sendRequest(path, options = {}) {
-  const headers = { Authorization: `Bearer ${encodeURIComponent(localStorage.getItem("token"))}` };
+  const token = encodeURIComponent(localStorage.getItem("token"));
+  const headers = { Authorization: `Bearer ${token}`, Prefer: "respond-async" };
   const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
-  const response = await fetch(`/api/v1${path}`, { headers, signal, ...options }).catch((cause) => {
+  const response = await fetch(API_PREFIX + path, { headers, signal, ...options }).catch((cause) => {
     throw new (options.method === "POST" ? UnknownOutcomeError : Error)("No connection to the node.", { cause });
   });
   if (response.status === 401) throw new AuthenticationError("The token is not valid.");
@@ -33,25 +36,23 @@ export async function getJson(path) {
   return (await sendRequest(path)).json();
 }
 
-/** The timeout restarts while a coordinator reports that it waits for a peer to save a second copy. */
-export async function postJson(path, body = {}) {
-  const controller = new AbortController();
-  const startTimer = () => setTimeout(() => controller.abort(), REQUEST_TIMEOUT_MS);
-  let abortTimer = startTimer();
-  const statusTimer = setInterval(async () => {
-    const status = await getJson("/status").catch(() => ({}));
-    if (!status.incident_log?.unreplicated_entry_count) return;
-    clearTimeout(abortTimer);
-    abortTimer = startTimer();
-  }, REQUEST_TIMEOUT_MS / 2);
+/** Wait until a peer has saved a second copy. A poll that fails leaves the result unknown. */
+async function waitForConfirmation(path) {
   try {
-    const response = await sendRequest(path, { method: "POST", body: JSON.stringify(body), signal: controller.signal });
-    requestRefresh();
-    return await response.json();
-  } finally {
-    clearInterval(statusTimer);
-    clearTimeout(abortTimer);
+    do await waitForDelay(CONFIRMATION_INTERVAL_MS);
+    while ((await getJson(path)).is_pending);
+  } catch (cause) {
+    throw new UnknownOutcomeError("No confirmation from the node.", { cause });
   }
+}
+
+/** A request must not hold a connection while it waits for a second copy, since a browser opens only six. */
+export async function postJson(path, body = {}) {
+  const response = await sendRequest(path, { method: "POST", body: JSON.stringify(body) });
+  requestRefresh();
+  const result = await response.json();
+  if (response.status === 202) await waitForConfirmation(response.headers.get("Location").replace(API_PREFIX, ""));
+  return result;
 }
 
 export function requestRefresh() {

@@ -2,7 +2,6 @@
 
 import { waitForDelay } from "./api.js";
 
-const OPEN_REQUEST_COUNT_MAX = 3; // A browser opens only 6 connections to the node.
 const POLL_INTERVAL_MS = 500;
 
 /** Wait until the node has saved the last of `requests`. A coordinator responds later, after a second copy. */
@@ -10,7 +9,6 @@ async function waitForRequests(requests) {
   const previous = requests.at(-1);
   if (!previous) return;
   await previous.start;
-  await requests.at(-OPEN_REQUEST_COUNT_MAX)?.response;
   const completion = previous.response.then(() => true);
   for (;;) if (await Promise.race([completion, waitForDelay(POLL_INTERVAL_MS).then(previous.isSaved)])) return;
 }
