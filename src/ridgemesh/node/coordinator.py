@@ -32,6 +32,7 @@ from ridgemesh.radio.wire.routing_items import MESH_TIME_MAX_S
 
 _ATTACHMENT_QUERY_INTERVAL_S = 300.0
 _MESH_TIME_DELAY_MAX_S = 15.0
+_OUTAGE_DETECTION_S = 90.0  # A session stays ready for up to this long after the hub has lost its path.
 
 
 class CoordinatorNode(BackboneEndpointNode):
@@ -73,6 +74,7 @@ class CoordinatorNode(BackboneEndpointNode):
         )
         self._attachment_query_due_s = now_s
         self._mesh_query_due_s = math.inf
+        self._online_at_s: float | None = None  # The last time at which the session was ready.
         self._pacer = AnnouncePacer(self._session, self._channel, now_s)
         self._health = HealthReplicator(roster, short_address, now_s)
         self._tracer = Tracer(roster, short_address)
@@ -106,6 +108,8 @@ class CoordinatorNode(BackboneEndpointNode):
         )
 
     def handle_timer(self, now_s: float) -> None:
+        if self._session.is_ready:
+            self._online_at_s = now_s
         self._session.handle_timer(now_s)
         self._pacer.handle_timer(now_s)
         if now_s >= self._mesh_query_due_s:
@@ -123,7 +127,7 @@ class CoordinatorNode(BackboneEndpointNode):
             and now_s >= self._attachment_query_due_s
         ):
             self._attachment_query_due_s = now_s + _ATTACHMENT_QUERY_INTERVAL_S
-            self._channel.send_to_members(self._list_gateways(), MessageType.OBSERVATIONS, b"", now_s)
+            self._transport.query_attachments(now_s)
 
     def get_status(self, now_s: float) -> dict[str, Any]:
         return super().get_status(now_s) | {
@@ -169,6 +173,11 @@ class CoordinatorNode(BackboneEndpointNode):
         self._updates.handle_uplink_ready(now_s)
         self._query_mesh_time(now_s)
         self._transport.dispatcher.repeat_packets(None, now_s)
+        if self._online_at_s is not None:
+            outage_start_s = self._online_at_s - _OUTAGE_DETECTION_S
+            self.messenger.broadcasts.resend_broadcasts(outage_start_s, now_s)
+            self._transport.query_missed_attachments(outage_start_s, now_s)
+        self._online_at_s = now_s
         self.replica.handle_uplink_ready(now_s)
         self._alert_backup.handle_uplink_ready(now_s)
 

@@ -13,6 +13,7 @@ from ridgemesh.crypto.roster import Role
 from ridgemesh.gateway.peers.dispatch import CoordinatorDeliveryState, Dispatcher, PendingDelivery
 from ridgemesh.gateway.peers.messages import (
     MEMBER_KINDS,
+    RECENT_OBSERVATION_S,
     AttachmentBatch,
     Delivery,
     DeliveryFlag,
@@ -30,6 +31,8 @@ _HELD_REPLY_AGE_S_MAX = 5.0
 _HELD_REPLY_COUNT_MAX = 256
 _CROSSING_TIME_S = 2.0  # A younger message has crossed the batch, and is in that gateway's radio queue.
 _DELIVERY_ID_COUNT_MAX = 4096
+_ANSWER_TIMEOUT_S = 30.0  # Of a query for attachments, on the slowest supported uplink.
+_ANSWERED_AGE_S_MIN = 2 * RECENT_OBSERVATION_S  # An answer states no lower age.
 
 
 class MemberTransport:
@@ -62,6 +65,20 @@ class MemberTransport:
         self._delivery_ids: OrderedDict[tuple[int, int], None] = OrderedDict()  # With their origins.
         self._message_times_s: dict[int, float] = {}  # The latest for each destination.
         self._command_delivery: Delivery | None = None  # While `receive_packet` handles one.
+        self._missed_age_s, self._answer_deadline_s = 0.0, -math.inf  # Of the query after an outage.
+
+    def query_missed_attachments(self, outage_start_s: float, now_s: float) -> None:
+        """Ask which handhelds the gateways have heard since `outage_start_s`. They report each only once."""
+        if now_s < self._answer_deadline_s:  # The last answers may have been lost too.
+            outage_start_s = min(
+                outage_start_s, self._answer_deadline_s - _ANSWER_TIMEOUT_S - self._missed_age_s
+            )
+        self._missed_age_s, self._answer_deadline_s = now_s - outage_start_s, now_s + _ANSWER_TIMEOUT_S
+        self.query_attachments(now_s)
+
+    def query_attachments(self, now_s: float) -> None:
+        gateways = self._channel.roster.list_short_addresses(Role.GATEWAY)
+        self._channel.send_to_members(gateways, MessageType.OBSERVATIONS, b"", now_s)
 
     def send_packet(self, packet: Packet, now_s: float) -> None:
         if packet.kind == PacketKind.MESSAGE:
@@ -126,6 +143,9 @@ class MemberTransport:
 
     def _receive_attachment_batch(self, gateway: int, batch: AttachmentBatch, now_s: float) -> None:
         handhelds = batch.list_reachable_handhelds()
+        if now_s < self._answer_deadline_s and not batch.has_come_online:
+            age_s_max = max(self._missed_age_s, _ANSWERED_AGE_S_MIN)
+            handhelds = [handheld for handheld, age_s in batch.observations if age_s <= age_s_max]
         repeated_handhelds = set(self.dispatcher.list_message_destinations())
         self.dispatcher.repeat_packets(handhelds, now_s)
         for handheld in filter(None, map(self._channel.roster.get_member, handhelds)):

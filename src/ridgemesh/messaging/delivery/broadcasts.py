@@ -38,7 +38,7 @@ from ridgemesh.messaging.delivery.records import (
 )
 from ridgemesh.messaging.delivery.repairs import REPAIR_INTERVAL_S
 from ridgemesh.messaging.delivery.replies import create_record_packet
-from ridgemesh.messaging.model import GROUP_NOTICE_KINDS, Notice, NoticeKind, OutboxMessage
+from ridgemesh.messaging.model import GROUP_NOTICE_KINDS, Notice, NoticeKind, OutboxMessage, PendingReason
 from ridgemesh.radio.broadcast import (
     BROADCAST_BYTES_MAX,
     BROADCAST_HEADER_BYTES,
@@ -103,6 +103,7 @@ class _HeldProof(NamedTuple):
 @dataclass(slots=True)
 class _Repetition:
     due_s: float
+    offered_at_s: float  # The last time, even if there was no route.
     interval_s: float = REPEAT_INTERVAL_S
     message_ids: list[bytes] = field(default_factory=list)  # Of the unicast copies.
 
@@ -177,11 +178,17 @@ class Broadcaster:
 
     def record_copies(self, broadcast: Broadcast, messages: Sequence[OutboxMessage], sent_s: float) -> None:
         """Repeat `broadcast`, first sent at `sent_s`, while many of its `messages` have no proof."""
-        repetition = self._repetitions.setdefault(broadcast, _Repetition(sent_s + REPEAT_INTERVAL_S))
+        repetition = self._repetitions.setdefault(broadcast, _Repetition(sent_s + REPEAT_INTERVAL_S, sent_s))
         repetition.message_ids += [
             message.message_id for message in messages if message.recipient in broadcast.recipients
         ]
         self.timer_s = min(self.timer_s, repetition.due_s)
+
+    def resend_broadcasts(self, offered_after_s: float, now_s: float) -> None:
+        """Send again what an outage may have lost. A gateway ignores a broadcast that it has just had."""
+        for broadcast, repetition in self._repetitions.items():
+            if repetition.offered_at_s >= offered_after_s and self._is_repeatable(broadcast, repetition, 1):
+                self._offer_broadcast(broadcast, repetition, now_s)
 
     def receive_broadcast(self, payload: bytes, now_s: float) -> None:
         """Save and show the message in `payload` if it addresses this member, and schedule its proof."""
@@ -282,15 +289,23 @@ class Broadcaster:
         due_times_s += [repetition.due_s for repetition in self._repetitions.values()]
         self.timer_s = min(due_times_s, default=math.inf)
 
-    def _repeat_broadcast(self, broadcast: Broadcast, repetition: _Repetition, now_s: float) -> None:
+    def _is_repeatable(self, broadcast: Broadcast, repetition: _Repetition, unproven_count_min: int) -> bool:
         """A revocation ends the repetitions, because the revoked member has their key."""
         assert self._context.group_keys is not None
-        if (
-            sum(map(self._outbox.is_pending, repetition.message_ids)) < REPEAT_UNPROVEN_COUNT_MIN
-            or broadcast.group_key != self._context.group_keys.get_confidential_group_key()
-        ):
+        reasons = map(self._outbox.get_pending_reason, repetition.message_ids)
+        return (  # The author's own copy is on standby only if it has expired.
+            sum(reason not in (None, PendingReason.STANDBY) for reason in reasons) >= unproven_count_min
+            and broadcast.group_key == self._context.group_keys.get_confidential_group_key()
+        )
+
+    def _offer_broadcast(self, broadcast: Broadcast, repetition: _Repetition, now_s: float) -> None:
+        repetition.offered_at_s = now_s
+        self._context.offer_packet(broadcast.packet, now_s)
+
+    def _repeat_broadcast(self, broadcast: Broadcast, repetition: _Repetition, now_s: float) -> None:
+        if not self._is_repeatable(broadcast, repetition, REPEAT_UNPROVEN_COUNT_MIN):
             del self._repetitions[broadcast]
             return
-        self._context.offer_packet(broadcast.packet, now_s)
+        self._offer_broadcast(broadcast, repetition, now_s)
         repetition.interval_s *= _REPEAT_INTERVAL_GROWTH
         repetition.due_s = now_s + repetition.interval_s
