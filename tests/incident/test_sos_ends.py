@@ -20,6 +20,7 @@ from ridgemesh.incident.sos import SOS_EXPIRY_S, SosService
 from ridgemesh.incident.team_changes import TeamService
 from ridgemesh.messaging.delivery.records import MessageRecord, encode_record
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, Location, Notice, NoticeKind, get_notice
+from ridgemesh.messaging.store.notices import list_received_copies
 from ridgemesh.messaging.store.positions import Position
 from ridgemesh.messaging.store.tracks import TrackReader
 
@@ -324,13 +325,81 @@ def test_teammates_proof_does_not_stand_for_the_senders(rig):
     assert (list_states(rig.base), list_states(rig.teammate)) == (["open"], [])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the sender knows its other recipients")
-def test_handheld_of_another_team_learns_of_the_closure_of_a_destroyed_radios_sos(rig):
-    notice_id = rig.send_alert(COMMAND_RECIPIENT, rig.neighbors[0])
-    rig.sender.is_online = False
+def reopen_alert(rig, notice_id):
+    """The sender is off until its closure has expired."""
+    rig.sender.is_online = rig.sender.has_route = False
     rig.call_service(rig.base, SosService.close_alert, notice_id)
+    assert list_states(rig.teammate) == ["closed"]
+    rig.network.advance_time(SOS_EXPIRY_S)
+    rig.sender.is_online = rig.sender.has_route = True
+    rig.sender.messenger.send_message(COMMAND_RECIPIENT, "Still here", rig.network.now_s)
+    rig.network.advance_time(10)
+    assert list_states(rig.base) == ["open"]
+
+
+def test_teammate_follows_each_reopening_once_it_is_acknowledged_and_each_closure(rig):
+    notice_id = rig.send_alert(COMMAND_RECIPIENT, rig.teammate)
+    for _ in range(3):
+        reopen_alert(rig, notice_id)
+        rig.call_service(rig.base, SosService.acknowledge_alert, notice_id)
+        assert [list_states(node) for node in (rig.base, rig.sender, rig.teammate)] == [["acknowledged"]] * 3
+    rig.call_service(rig.base, SosService.close_alert, notice_id)
+    assert [list_states(node) for node in (rig.base, rig.sender, rig.teammate)] == [["closed"]] * 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a reopening is derived, and sends nothing")
+def test_teammate_learns_of_a_reopening_that_nobody_has_acknowledged(rig):
+    notice_id = rig.send_alert(COMMAND_RECIPIENT, rig.teammate)
+    reopen_alert(rig, notice_id)
     rig.network.advance_time(1800)
-    assert list_states(rig.neighbors[0]) == ["closed"]
+    assert list_states(rig.teammate) == ["open"]
+
+
+def close_destroyed_radios_alert(is_private=False):
+    """The second handheld has the SOS, and neither it nor the third is in the sender's team."""
+    simulation = create_command_district(handheld_count=3)
+    base, (sender, neighbor, _) = simulation.coordinators[0], simulation.handhelds
+    for member in simulation.handhelds:
+        call_node(base, TeamService(base.node.messenger).save_team, member.name, [member.address], "")
+    simulation.advance_time(120)
+    recipients = [base.address if is_private else COMMAND_RECIPIENT, neighbor.address]
+    alert = call_node(sender, SosService(sender.node.messenger).send_alert, None, recipients=recipients)
+    simulation.wait_until(lambda: list_states(base.node) and list_states(neighbor.node))
+    simulation.crash_node(sender)
+    notice_id = get_notice(alert.message).notice_id
+    call_node(base, SosService(base.node.messenger).close_alert, notice_id)
+    simulation.advance_time(10)
+    return simulation, notice_id
+
+
+@pytest.mark.parametrize("case", ["plain", "private", "revoked sender", "takeover", "recipient was off"])
+def test_handheld_of_another_team_learns_of_the_closure_of_a_destroyed_radios_sos(case):
+    simulation, notice_id = close_destroyed_radios_alert(is_private=case == "private")
+    base, (sender, neighbor, stranger) = simulation.coordinators[0], simulation.handhelds
+    inbox = stranger.list_inbox_contents()
+    if case == "revoked sender":
+        revoke_node(simulation, sender, publisher=base)
+    elif case == "takeover":
+        simulation.crash_node(base)
+    elif case == "recipient was off":
+        simulation.crash_node(neighbor)
+        simulation.advance_time(600)
+        simulation.restart_node(neighbor)
+    simulation.advance_time(1800)
+    assert list_states(neighbor.node) == ["closed"] and stranger.list_inbox_contents() == inbox
+    assert len(list_received_copies(neighbor.store, NoticeKind.SOS_CLOSE, notice_id)) == 1
+
+
+def test_handheld_of_another_team_learns_that_a_closed_sos_is_open_again():
+    simulation, notice_id = close_destroyed_radios_alert()
+    (author, peer), (sender, neighbor, _) = simulation.coordinators, simulation.handhelds
+    simulation.wait_until(lambda: list_states(neighbor.node) == ["closed"], 300)
+    revoke_node(simulation, author, publisher=peer)
+    simulation.advance_time(200)
+    simulation.restart_node(sender)
+    simulation.wait_until(lambda: list_states(peer.node) == ["open"], 600)
+    call_node(peer, SosService(peer.node.messenger).acknowledge_alert, notice_id)
+    simulation.wait_until(lambda: list_states(neighbor.node) == ["acknowledged"], 300)
 
 
 def end_alert_while_a_gateway_is_off(simulation):

@@ -6,6 +6,7 @@ from dataclasses import replace
 
 from ridgemesh.core.errors import InputError, StorageError
 from ridgemesh.crypto.roster import Role
+from ridgemesh.incident.closure_broadcasts import ClosureBroadcaster
 from ridgemesh.incident.log import IncidentLog
 from ridgemesh.incident.markers import forward_removal
 from ridgemesh.incident.shared_outbox import OutboxArbiter, SharedOutbox
@@ -35,10 +36,16 @@ class IncidentMessenger(Messenger):
             SharedOutbox(context, self.log, self._outbox, self._members, arbiter, now_s) if self.log else None
         )
         self._sos_repeater = SosRepeater(context, self._members, self.broadcasts, self.fanout, now_s)
+        self._closures = (
+            ClosureBroadcaster(self, self._members.records.restore_record, now_s)
+            if self.log and context.group_keys
+            else None
+        )
 
     def get_timer(self) -> float:
         shared_timer_s = self._shared_outbox.get_timer() if self._shared_outbox else math.inf
-        return min(super().get_timer(), self._sos_repeater.timer_s, shared_timer_s)
+        closure_timer_s = self._closures.timer_s if self._closures else math.inf
+        return min(super().get_timer(), self._sos_repeater.timer_s, shared_timer_s, closure_timer_s)
 
     def handle_route_change(self, now_s: float) -> None:
         super().handle_route_change(now_s)
@@ -62,6 +69,8 @@ class IncidentMessenger(Messenger):
     def _handle_delivery_timers(self, now_s: float) -> None:
         if self._shared_outbox:
             self._shared_outbox.handle_timer(now_s)
+        if self._closures:
+            self._closures.handle_timer(now_s)
         self._sos_repeater.handle_timer(now_s)
         super()._handle_delivery_timers(now_s)
 

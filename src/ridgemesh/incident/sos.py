@@ -5,6 +5,7 @@ from functools import partial
 from typing import NamedTuple
 
 from ridgemesh.core.errors import InputError, NotFoundError
+from ridgemesh.crypto.roster import Role
 from ridgemesh.incident.assignments import list_possible_teams
 from ridgemesh.incident.sos_repeats import SOS_EXPIRY_S as SOS_EXPIRY_S
 from ridgemesh.incident.sos_repeats import TEAMMATE_COUNT_MAX
@@ -28,7 +29,12 @@ from ridgemesh.messaging.store.notices import (
     list_sent_copies,
 )
 from ridgemesh.messaging.store.positions import Position
-from ridgemesh.messaging.store.sos import list_ended_alert_ids, list_newest_alert_ids, list_unended_alert_ids
+from ridgemesh.messaging.store.sos import (
+    is_closure_superseded,
+    list_ended_alert_ids,
+    list_newest_alert_ids,
+    list_unended_alert_ids,
+)
 
 ALERT_PAGE_SIZE_DEFAULT = 50
 
@@ -117,7 +123,11 @@ class SosService:
             or not alert.update_deliveries
             or _is_undelivered(alert.update_deliveries[0])
         ):
-            self._send_answer(NoticeKind.SOS_ACK, alert.message, now_s)
+            closures = [] if alert.end else list_sent_copies(self._store, NoticeKind.SOS_CLOSE, notice_id)
+            if closures:
+                self._send_reopening(alert.message, closures, now_s)
+            else:
+                self._send_answer(NoticeKind.SOS_ACK, alert.message, now_s)
         return self.get_alert(notice_id)
 
     def close_alert(self, notice_id: bytes, now_s: float) -> SosAlert:
@@ -186,6 +196,9 @@ class SosService:
         if not forwarded_closures and (lapsed := self._list_lapsed_answers(closures, sender, heard_at_s)):
             acknowledgements = [m for m in acknowledgements if all(_is_written_after(m, c) for c in lapsed)]
             closures = []
+        is_bystander = not is_own and self._context.incident_log is None
+        if closures and is_bystander and is_closure_superseded(self._store, notice_id):
+            closures = []
         if self._list_lapsed_answers(acknowledgements, sender, heard_at_s):
             acknowledgements = []
         acknowledgements = list({self.get_author(m): m for m in reversed(acknowledgements)}.values())[::-1]
@@ -250,18 +263,41 @@ class SosService:
         )[0]
 
     def _send_closure(self, alert: InboxMessage, now_s: float) -> None:
-        """Also tell the sender's team, because a radio that is off or destroyed forwards nothing.
-
-        The sender's copy has a log entry of its own, which fits a gateway's slot.
-        """
-        context, text = self._context, ""
+        """Also tell the sender's team, because a radio that is off or destroyed forwards nothing."""
+        context = self._context
         written_at_s = min(alert.created_at_s, alert.received_at_s) - alert.clock_offset_s
         teams = list_possible_teams(context, alert.sender, written_at_s) if alert.is_to_command else []
         teammates = sorted({address for team in teams for address in team[:TEAMMATE_COUNT_MAX]})
-        if teammates and context.roster and (sender := context.roster.find_record(alert.sender)):
-            text = f"SOS of {sender.call_sign}"  # A teammate may never have had it, or may have its own.
+        closures = list_sent_copies(self._store, NoticeKind.SOS_CLOSE, get_notice(alert).notice_id)
+        text = self._describe_alert(alert, closures, "closed") if teammates or closures else ""
+        self._send_team_answer(NoticeKind.SOS_CLOSE, alert, text, teammates, now_s)
+
+    def _send_reopening(self, alert: InboxMessage, closures: list[OutboxMessage], now_s: float) -> None:
+        """Acknowledge an SOS whose `closures` have failed, also to the handhelds that were sent one."""
+        members = filter(None, map(self._context.find_member, {closure.recipient for closure in closures}))
+        teammates = sorted({m.address for m in members if m.role is Role.HANDHELD} - {alert.sender})
+        text = self._describe_alert(alert, closures, "open")
+        self._send_team_answer(NoticeKind.SOS_ACK, alert, text, teammates, now_s)
+
+    def _describe_alert(self, alert: InboxMessage, closures: list[OutboxMessage], state: str) -> str:
+        """Name the sender, because a teammate may never have had the SOS, or may have its own.
+
+        The number of earlier `closures` keeps a recipient from discarding the answer as a duplicate.
+        The answer can be broadcast, so that of a private SOS names nobody.
+        """
+        sender = self._context.roster.find_record(alert.sender) if self._context.roster else None
+        text = f"SOS of {sender.call_sign}" if sender and alert.is_to_command else "SOS"
+        closure_count = len({closure.order_key for closure in closures})
+        if closure_count:
+            text += f" is {state} again" + (f" ({closure_count})" if closure_count > 1 else "")
+        return text
+
+    def _send_team_answer(
+        self, kind: NoticeKind, alert: InboxMessage, text: str, teammates: list[bytes], now_s: float
+    ) -> None:
+        """The sender's copy has a log entry of its own, which fits a gateway's slot."""
         with self._messenger.fanout.open_transaction():
-            closure = self._send_answer(NoticeKind.SOS_CLOSE, alert, now_s, text)
+            answer = self._send_answer(kind, alert, now_s, text)
             self._messenger.send_notice(
-                teammates, get_notice(closure), now_s, SOS_EXPIRY_S, False, original=closure, is_shared=True
+                teammates, get_notice(answer), now_s, SOS_EXPIRY_S, False, original=answer, is_shared=True
             )

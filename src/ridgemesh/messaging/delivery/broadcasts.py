@@ -39,6 +39,7 @@ from ridgemesh.messaging.delivery.records import (
 from ridgemesh.messaging.delivery.repairs import REPAIR_INTERVAL_S
 from ridgemesh.messaging.delivery.replies import create_record_packet
 from ridgemesh.messaging.model import GROUP_NOTICE_KINDS, Notice, NoticeKind, OutboxMessage, PendingReason
+from ridgemesh.messaging.store.notices import list_received_copies
 from ridgemesh.radio.broadcast import (
     BROADCAST_BYTES_MAX,
     BROADCAST_HEADER_BYTES,
@@ -54,6 +55,7 @@ REPEAT_INTERVAL_S = 600.0
 REPEAT_UNPROVEN_COUNT_MIN = int(REPEAT_INTERVAL_S / REPAIR_INTERVAL_S)
 
 _NEARBY_KINDS = (NoticeKind.SOS, NoticeKind.SOS_CANCEL, NoticeKind.SOS_CLOSE)
+_ANSWER_KINDS = (NoticeKind.SOS_ACK, NoticeKind.SOS_CLOSE)
 _REPEAT_INTERVAL_GROWTH = 2
 _UNVERIFIED_COUNT_MAX = 16
 _SIGNATURE_DOMAIN = b"ridgemesh broadcast 1"
@@ -154,6 +156,10 @@ class Broadcaster:
         """
         return self._send_to_everyone(record, 0, NEARBY_ADDRESS, now_s)
 
+    def send_to_district(self, record: MessageRecord, now_s: float) -> bool:
+        """Send a coordinator's answer to an SOS to every handheld. Those that have the SOS save it."""
+        return self._send_to_everyone(record, 0, UPLINK_ADDRESS, now_s)
+
     def send_presence_query(self, query: FragmentStatusRecord, window_s: int, now_s: float) -> bool:
         """Broadcast `query`. It has only short addresses, so it needs no key that a revoked member lacks.
 
@@ -204,14 +210,19 @@ class Broadcaster:
             self._answer_presence_query(sender, record, window_s, now_s)
             return
         notice, own_member = record.content, context.roster.get_member(context.short_address)
-        if not isinstance(notice, Notice) or notice.kind not in (*GROUP_NOTICE_KINDS, *_NEARBY_KINDS):
+        is_from_command = sender.role is Role.COORDINATOR
+        kinds = *GROUP_NOTICE_KINDS, *_NEARBY_KINDS, *(_ANSWER_KINDS if is_from_command else ())
+        if not isinstance(notice, Notice) or notice.kind not in kinds:
             raise MalformedPacketError(f"broadcast from {sender.call_sign!r} is not a group message")
         if own_member is None or own_member == sender or notice.team not in ("", own_member.team):
             return
         key = context.get_pairwise_keys(sender.address).receive_key
         message_id = compute_message_id(key, encode_canonical_message(record))
-        is_from_command = sender.role is Role.COORDINATOR
-        if notice.kind in _NEARBY_KINDS:  # It is repeated for hours, so it does not count as prompt.
+        if is_from_command and notice.kind in _ANSWER_KINDS:
+            if not list_received_copies(context.store, NoticeKind.SOS, notice.notice_id):
+                return
+            accept_record(context, message_id, sender.address, record, Label.DELAYED, is_from_command=True)
+        elif notice.kind in _NEARBY_KINDS:  # It is repeated for hours, so it does not count as prompt.
             accept_record(context, message_id, sender.address, record, Label.DELAYED)
         elif accept_record(context, message_id, sender.address, record, Label.PROMPT, False, is_from_command):
             proof = self._signer.create_shortest_proof(sender, message_id)

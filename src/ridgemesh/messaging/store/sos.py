@@ -1,5 +1,6 @@
 """Queries for SOS notices."""
 
+from ridgemesh.messaging.model import COMMAND_RECIPIENT, NoticeKind, OutboxMessage
 from ridgemesh.messaging.store.messages import MessageStore
 
 _NEWEST_ALERTS = """
@@ -24,6 +25,19 @@ _ENDED_ALERTS = """
         UNION SELECT notice_id FROM outbox WHERE notice_kind = 'sos'
     )"""
 
+# An acknowledgement has a text only if it follows a closure.
+_SENT_ANSWERS = """
+    WHERE notice_kind IN ('sos_ack', 'sos_close') AND created_at_s - clock_offset_s > ?
+    AND iif(notice_kind = 'sos_ack', text != '', proven_at_s IS NULL)
+    AND EXISTS (
+        SELECT 1 FROM inbox
+        WHERE notice_kind = 'sos' AND notice_id = outbox.notice_id AND +sender = outbox.recipient
+    ) AND NOT EXISTS (
+        SELECT 1 FROM outbox AS later WHERE later.notice_kind = outbox.notice_kind
+        AND later.notice_id = outbox.notice_id AND later.recipient = outbox.recipient
+        AND (later.order_key, later.row_id) > (outbox.order_key, outbox.row_id)
+    ) ORDER BY +row_id"""
+
 
 def list_newest_alert_ids(store: MessageStore, limit: int) -> list[bytes]:
     """Return the notice ids of the newest `limit` received alerts, and of as many sent ones."""
@@ -43,6 +57,32 @@ def list_ended_alert_ids(store: MessageStore, after_steady_s: float) -> list[byt
 
 def list_own_alert_ids(store: MessageStore) -> list[bytes]:
     return _select_ids(store, "SELECT DISTINCT notice_id FROM outbox WHERE notice_kind = 'sos'")
+
+
+def list_sent_answers(store: MessageStore, after_steady_s: float) -> list[OutboxMessage]:
+    """Return the last unproven closure of each SOS, and the last acknowledgement after a closure.
+
+    These are the copies for the SOS's sender, from after the steady time `after_steady_s`.
+    """
+    return store.select_outbox(_SENT_ANSWERS, after_steady_s)
+
+
+def has_sent_group_message(store: MessageStore, after_steady_s: float) -> bool:
+    query = (
+        "SELECT 1 FROM outbox WHERE notice_kind IN ('group', 'callout')"
+        " AND created_at_s - clock_offset_s > ? LIMIT 1"
+    )
+    return bool(store.execute_statement(query, after_steady_s))
+
+
+def is_closure_superseded(store: MessageStore, notice_id: bytes) -> bool:
+    """Return whether the last answer that `command` has written to the SOS `notice_id` acknowledges it."""
+    query = (
+        "SELECT notice_kind FROM inbox WHERE notice_kind IN ('sos_ack', 'sos_close') AND notice_id = ?"
+        " AND +sender = ? ORDER BY +order_key DESC LIMIT 1"
+    )
+    rows = store.execute_statement(query, notice_id, COMMAND_RECIPIENT)
+    return bool(rows) and rows[0][0] == NoticeKind.SOS_ACK
 
 
 def _select_ids(store: MessageStore, query: str, *parameters: object) -> list[bytes]:

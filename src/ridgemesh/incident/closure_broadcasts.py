@@ -1,0 +1,72 @@
+"""Tells the district of a closure that the SOS's sender cannot pass on, and that a closed SOS is open again.
+
+Only the sender knows whom it has alerted. A handheld that lacks the SOS ignores the broadcast.
+"""
+
+import math
+from collections.abc import Callable
+from contextlib import suppress
+
+from ridgemesh.core.errors import NotFoundError, StorageError
+from ridgemesh.incident.sos import SOS_EXPIRY_S, SosService
+from ridgemesh.messaging.delivery.records import MessageRecord
+from ridgemesh.messaging.messenger import Messenger
+from ridgemesh.messaging.model import NoticeKind, OutboxMessage, PendingReason, get_notice
+from ridgemesh.messaging.store.conversations import get_steady_time_s
+from ridgemesh.messaging.store.sos import has_sent_group_message, list_sent_answers
+
+_POLL_INTERVAL_S = 60.0  # Each poll sends at most one broadcast.
+_PROOF_TIMEOUT_S = 90.0  # A sender that has the closure passes it on with less airtime.
+_INTERVAL_MIN_S, _INTERVAL_MAX_S = 480.0, 3600.0  # A relay ignores an earlier repetition.
+_GROUP_MESSAGE_TIME_S = 120.0  # A broadcast in this time would cancel the remaining copies of a call-out.
+
+
+class ClosureBroadcaster:
+    """Runs at a coordinator. `restore_record(message)` returns the record of an outbox message."""
+
+    def __init__(
+        self, messenger: Messenger, restore_record: Callable[[OutboxMessage], MessageRecord], now_s: float
+    ) -> None:
+        self.timer_s = now_s + _POLL_INTERVAL_S
+        self._messenger = messenger
+        self._context = messenger.context
+        self._restore_record = restore_record
+        self._due_times_s: dict[bytes, float] = {}  # By message id.
+
+    def handle_timer(self, now_s: float) -> None:
+        if now_s < self.timer_s:
+            return
+        self.timer_s = now_s + _POLL_INTERVAL_S
+        if self._context.network.has_uplink and not self._context.is_own_device_revoked():
+            with suppress(StorageError):
+                self._send_next_broadcast(now_s)
+
+    def _send_next_broadcast(self, now_s: float) -> None:
+        store, steady_s = self._context.store, self._context.clock.get_steady_s()
+        answers = list_sent_answers(store, steady_s - SOS_EXPIRY_S)
+        due_times_s = self._due_times_s = {
+            answer.message_id: self._due_times_s.get(answer.message_id, -math.inf) for answer in answers
+        }
+        for answer in sorted(answers, key=lambda answer: due_times_s[answer.message_id]):
+            age_s = steady_s - get_steady_time_s(answer)
+            if due_times_s[answer.message_id] > now_s or not self._needs_broadcast(answer, age_s):
+                continue
+            if has_sent_group_message(store, steady_s - _GROUP_MESSAGE_TIME_S):
+                return
+            if self._messenger.broadcasts.send_to_district(self._restore_record(answer), now_s):
+                due_times_s[answer.message_id] = now_s + min(max(age_s, _INTERVAL_MIN_S), _INTERVAL_MAX_S)
+            return
+
+    def _needs_broadcast(self, answer: OutboxMessage, age_s: float) -> bool:
+        """The author sends it, and so does the coordinator that has taken over the pending `answer`."""
+        reason = self._messenger.get_pending_reason(answer.message_id)
+        if answer.author and reason in (None, PendingReason.STANDBY):
+            return False
+        notice = get_notice(answer)
+        try:
+            alert = SosService(self._messenger).get_alert(notice.notice_id)
+        except NotFoundError:  # The log can have a peer's answer before the SOS.
+            return False
+        if notice.kind is NoticeKind.SOS_ACK:
+            return alert.end is None
+        return alert.state == "closed" and age_s >= _PROOF_TIMEOUT_S
