@@ -106,7 +106,7 @@ class RadioDistributor:
         self._newest_version = self._advertised_version
         self._router_priority_end_s = -math.inf
         self._server = _NO_ADDRESS
-        self._server_margin_db = 0.0
+        self._server_margin_db, self._server_epoch = 0.0, 0
         self._is_request_urgent = False  # This node and a neighbor may refuse each other's frames.
         self._request_count = 0  # Since the last useful response.
         self._pending_requests: dict[bool, tuple[int, UpdateMessage]] = {}  # By whether it needs a chunk.
@@ -151,7 +151,10 @@ class RadioDistributor:
             self._receive_conflict(frame.sender, message, is_addressed, margin_db or 0.0, now_s)
         elif updater.is_forked(message):
             self._receive_forked_message(frame.sender, message, is_addressed, now_s)
-        elif updater.is_behind(message) or (is_addressed and message.message_type in GRANT_TYPES):
+        elif self._is_behind(message) or (is_addressed and message.message_type in GRANT_TYPES):
+            # One node can have the newer roster, and the other the newer key.
+            if is_addressed and message.message_type in REQUEST_TYPES:
+                self._schedule_response(frame.sender, message, now_s)
             self._receive_newer_message(frame.sender, message, is_addressed, margin_db or 0.0, now_s)
         elif message.message_type == UpdateType.ADVERTISEMENT and updater.is_ahead(message):
             self.handle_stale_neighbor(frame.sender, now_s)
@@ -163,6 +166,9 @@ class RadioDistributor:
             self._yield_to_routers(frame.sender, int.from_bytes(body[:_ADDRESS_BYTES]), message, now_s)
         self._update_due_time()
         return is_addressed
+
+    def _is_behind(self, message: UpdateMessage) -> bool:
+        return self._updater.is_behind(message) or self._updater.offers_early_key(message)
 
     def _receive_equal_message(self, sender: int, message: UpdateMessage, now_s: float) -> None:
         if sender == self._server and message.message_type == UpdateType.ADVERTISEMENT:
@@ -312,8 +318,7 @@ class RadioDistributor:
         updater = self._updater
         if self._is_router(sender):
             self._router_expiry_s = now_s + _ADVERTISEMENT_INTERVAL_MAX_S * self._time_scale
-        if not self._server or margin_db > self._server_margin_db:
-            self._server, self._server_margin_db = sender, margin_db
+        self._select_server(sender, message.version[1], margin_db)
         # Every node in range uses a chunk, whichever of them asked for it.
         is_usable = is_addressed or message.message_type == UpdateType.UPDATE_CHUNK
         if message.version[0] > self._membership.roster.number + _UPDATE_COUNT_BEFORE_KEY_MAX:
@@ -330,7 +335,7 @@ class RadioDistributor:
             self._early_request_count = 0
         if message.message_type == UpdateType.KEY_PREVIEW and updater.receive_preview(sender, message, now_s):
             self._request_count, self._request_due_s = 0, math.inf
-        if not updater.is_behind(message):
+        if not self._is_behind(message):
             self._stop_requests()
             return
         is_advertisement = message.message_type == UpdateType.ADVERTISEMENT
@@ -350,6 +355,15 @@ class RadioDistributor:
         if self._request_due_s == math.inf:
             window_s = _ROUTER_WINDOW_S if is_addressed else self._compute_window_s(now_s)
             self._request_due_s = now_s + self._draw_delay_s(0, window_s) + self._draw_request_backoff_s()
+
+    def _select_server(self, sender: int, epoch: int, margin_db: float) -> None:
+        """A key that this node lacks outranks the signal, unless the node that has it does not answer."""
+        own_epoch = self._updater.version[1]
+        epoch_gain = max(epoch, own_epoch) - max(self._server_epoch, own_epoch)
+        is_silent = self._request_count >= _REQUESTS_PER_SERVER // 2
+        is_stronger = margin_db > self._server_margin_db and (epoch_gain == 0 or is_silent)
+        if not self._server or epoch_gain > 0 or is_stronger:
+            self._server, self._server_margin_db, self._server_epoch = sender, margin_db, epoch
 
     def _limit_updates_before_key(self, message: UpdateMessage) -> None:
         """The key and the revocations are urgent, so they wait for only one update of several chunks."""

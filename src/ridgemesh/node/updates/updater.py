@@ -174,6 +174,16 @@ class MembershipUpdater:
             message.version == (number, key_epoch) and phase.is_ahead_of(self.phase)
         )
 
+    def offers_early_key(self, message: UpdateMessage) -> bool:
+        """Return whether the sender has a newer key, and an older roster that lists this node."""
+        membership, (number, epoch) = self.membership, message.version
+        roster = membership.roster
+        if self.is_excluded or number >= roster.number or epoch <= membership.key_epoch:
+            return False
+        entries = filter(None, map(roster.read_log_entry, range(number + 1, roster.number + 1)))
+        addition_count = sum(change_type == ChangeType.ADDITION for change_type, _, _ in entries)
+        return membership.short_address <= len(roster) - addition_count
+
     def is_ahead(self, advertisement: UpdateMessage) -> bool:
         """Return whether the sender lacks something, given that this node is not behind it."""
         phase = parse_key_phase(advertisement.payload)
@@ -224,10 +234,11 @@ class MembershipUpdater:
             return chunk
         member = self._get_entitled_member(requester)
         has_key = membership.key_epoch > 0 and not membership.is_key_withheld
+        is_requester_ahead = request.version > (membership.roster.number, membership.key_epoch)
         if (
             member is None
             or not has_key
-            or request.version > (membership.roster.number, membership.key_epoch)
+            or (is_requester_ahead and request.version[1] >= membership.key_epoch)
         ):
             return None
         message_type, prefix, grant = UpdateType.KEY_GRANT, b"", self._create_grant(now_s)

@@ -1,0 +1,52 @@
+"""A revocation beside a handheld whose roster is newer than its relay's, and which lacks the key."""
+
+import pytest
+from support.membership import create_addition, create_district, revoke_node
+from support.simulation import create_chain
+
+from ridgemesh.crypto.roster import Role
+from ridgemesh.crypto.roster_changes import get_update
+from ridgemesh.testbed.sim.authority import publish_changes
+
+
+def revoke_after_additions(margin_db):
+    """handheld0 has the additions before its relay, as after a visit to a gateway. handheld1 is revoked."""
+    links = create_chain("gateway0", "relay0", "handheld1")
+    simulation = create_district(links=links + create_chain("relay0", "handheld0", margin_db=margin_db))
+    (member, lost), (base,) = simulation.handhelds, simulation.coordinators
+    additions = (create_addition(Role.HANDHELD, f"new {index}") for index in range(60))
+    publish_changes(simulation.district, base.host, *additions)
+    roster = base.host.membership.roster
+    for number in range(2, roster.number + 1):
+        member.node.updater.apply_update(get_update(roster, number), member.host.now_s)
+    member.host.schedule_timer()
+    simulation.advance_time(60)
+    revoke_node(simulation, lost)
+    return simulation
+
+
+def test_relay_takes_a_revocation_from_its_parent_beside_a_stronger_handheld():
+    simulation = revoke_after_additions(margin_db=30)
+    membership, lost = simulation.relays[0].host.membership, simulation.handhelds[1]
+    simulation.wait_until(lambda: membership.roster.is_revoked(lost.address), 300)
+
+
+@pytest.mark.parametrize("margin_db", [10, 30])
+def test_handheld_takes_the_key_from_a_relay_with_an_older_roster(margin_db):
+    simulation = revoke_after_additions(margin_db)
+    (member, lost), (relay,) = simulation.handhelds, simulation.relays
+    simulation.wait_until(lambda: member.host.membership.key_epoch == 1, 420)
+    assert relay.host.membership.roster.number < member.host.membership.roster.number
+    simulation.advance_time(300)
+    assert lost.host.membership.key_epoch == 0
+
+
+def test_relay_grants_no_key_to_a_revoked_handheld_with_a_newer_roster():
+    simulation = revoke_after_additions(margin_db=10)
+    (member, lost), (relay,) = simulation.handhelds, simulation.relays
+    simulation.wait_until(lambda: relay.host.membership.key_epoch == 1, 300)
+    for node in member, lost:
+        request = node.node.updater.create_request()._replace(version=(61, 0))
+        address = node.host.membership.short_address
+        response = relay.node.updater.create_response(address, request, 74, relay.host.now_s)
+        assert (response is None) == (node is lost)
