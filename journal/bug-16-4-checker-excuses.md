@@ -13,7 +13,7 @@ beside the budget. It reported only 46 of 49 planted drops.
 | --- | --- | --- |
 | `congested` | Over 4,500 queued bytes, or 95% of 160 s of the duty cycle, or an airtime limit that the uplink bytes show to be exceeded | `test_refusals_before_the_queue_is_full` |
 | `gateway_down` after a pause | The reply's stamp must be too old for an answer. If no earlier delivery has shown the sender's clock, any age still passes. | `test_pause_does_not_excuse_a_reply_whose_challenge_must_be_answered` |
-| Objects | 62 KiB on a gateway and 36 KiB on a relay, against measured peaks of 58,236 and 31,304 bytes. Most of that is the interpreter's views, functions and instances. A fixed table of up to about 8 KB still passes. | `test_table_of_100_routes_outside_the_arena_breaks_p3` |
+| Objects | 62 KiB on a gateway and 36 KiB on a relay, against measured peaks of 58,236 and 31,304 bytes. Most of that is the interpreter's views, functions and instances. A fixed table of up to 8 KB still fit in that margin, so the checker also counts items, which the interpreter's overhead hardly affects. It allows about 115 more than the fixed parts have, which is 1 KB of references, because runs peak at 45 to 55 more. | `test_table_outside_the_arena_breaks_p3` |
 
 The planted run now gives 48 reports for 49 drops. The other packet arrived four times at once, and its bytes were transmitted 0.1 s later, so nothing was lost.
 The test required reports for 50% of the drops, and now requires 85%.

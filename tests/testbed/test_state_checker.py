@@ -23,11 +23,16 @@ def test_gateway_that_takes_a_megabyte_at_boot_breaks_p3(monkeypatch, owner, meg
 
 
 @pytest.mark.parametrize(("role", "name"), [(Role.GATEWAY, "gateway0"), (Role.RELAY, "relay0")])
-def test_table_of_100_routes_outside_the_arena_breaks_p3(role, name):
+@pytest.mark.parametrize(
+    "table",
+    [{address: address + 1000 for address in range(1000, 1100)}, [0] * 128, "x" * 1200, 1 << 10_000],
+    ids=["100 routes", "list", "string", "bitmap"],
+)
+def test_table_outside_the_arena_breaks_p3(role, name, table):
     def create_oversized_node(context, now_s):
         node = create_node(context, now_s)
         if context.role is role:
-            node.cache = {address: address + 1000 for address in range(1000, 1100)}
+            node.cache = table
         return node
 
     simulation = create_simulation(relay_count=1, node_factory=create_oversized_node, startup_s=1)

@@ -17,15 +17,17 @@ from ridgemesh.node.context import NodeContext
 
 _CODE_TYPES = (type, ModuleType, Enum, Logger)
 _BUFFER_TYPES = frozenset((bytes, bytearray, array, mmap))
+_SCALAR_BYTES_MAX = 96  # With its header.
 _UNUSED_BLOCK = bytes(32)
 _DATA_TYPES = _BUFFER_TYPES | {list, dict, set, deque}
 
 
 def measure_status(node: Node, context: NodeContext, now_s: float) -> dict[str, Any]:
-    """Return the status of `node`. For a relay or gateway, its `state` has three measurements more.
+    """Return the status of `node`. For a relay or gateway, its `state` has four measurements more.
 
     `buffer_bytes` is the size of all byte buffers, in the arena or not, and `object_bytes` that of all else.
     Buffers start zeroed, so `used_bytes` is what remains of them without their long runs of zeros.
+    `item_count` counts what the other objects hold, apart from their fixed attributes.
     """
     status = node.get_status(now_s)
     if context.role in ROUTER_ROLES:
@@ -41,8 +43,20 @@ def measure_status(node: Node, context: NodeContext, now_s: float) -> dict[str, 
             "object_bytes": sum(
                 sys.getsizeof(value) for value in objects if type(value) not in _BUFFER_TYPES
             ),
+            "item_count": sum(map(_count_items, objects)),
         }
     return status
+
+
+def _count_items(value: object) -> int:
+    """Count the items of a container, the 8-byte words of a long scalar, or an instance itself."""
+    if isinstance(value, dict) and all(isinstance(key, str) and key.isidentifier() for key in value):
+        return 0  # An attribute table.
+    if isinstance(value, list | tuple | dict | set | frozenset | deque):
+        return len(value)
+    if isinstance(value, int | str):
+        return max(0, sys.getsizeof(value) - _SCALAR_BYTES_MAX) // 8
+    return type(value).__module__ != "builtins"
 
 
 def _collect_objects(pending: list[Any], visited_ids: set[int]) -> list[Any]:
