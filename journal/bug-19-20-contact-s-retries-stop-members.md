@@ -13,9 +13,12 @@ That limit is not lifted altogether, because new messages to outsiders cause rep
 In the simulator, with a reply every 10 s and one hop, none of an order and two texts was proven within 660 s before. With windows of 30 s, all took 89 to 241 s, on seeds 1 to 3, and the client had 68 to 72 of 90 replies shown instead of 71 to 75.
 Windows of 45 s were chosen because more texts passed a relay.
 
-**Still open.** Behind relays, orders now pass in 30 to 146 s, but a handheld's text took 111 to over 660 s, with a reply every 15 or 20 s on seeds 1 to 3. That load exceeds the route's capacity. The gateway cannot remove the
+The finder's script still stalled on seed 2. Each text first waited for a path response behind the whole backlog, and then for its proof. The first transmission of each now goes ahead, as link packets do. A proof then took 10 to 24 s instead of 123 to 137 s, on four simulated seeds.
+The script also showed [19.23](bug-19-23-repeated-lookups-dropped.md).
+
+**Still open.** Behind relays, orders now pass in 30 to 146 s, but a handheld's text took about 110 to over 660 s, with a reply every 15 or 20 s on seeds 1 to 3. That load exceeds the route's capacity. The gateway cannot remove the
 copies, because [it cannot recognize them](bug-11-11-same-size-message.md).
 
-**Test.** `tests/promises/test_outsider_retries.py`, simulated. Its three passing cases fail at eb9421f, and the case behind two relays is an expected failure.
+**Test.** `tests/promises/test_outsider_retries.py`, simulated. Its four passing cases fail at eb9421f, and the case behind two relays is an expected failure.
 
 **Cost.** Under such a load, outsiders' replies share the channel with members, and so wait longer or reach their limit sooner.

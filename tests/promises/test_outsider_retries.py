@@ -50,10 +50,20 @@ BEHIND_RELAYS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="th
 
 @pytest.mark.parametrize("relay_count", [0, pytest.param(2, marks=BEHIND_RELAYS)])
 def test_handhelds_get_their_texts_out_during_a_contact_s_retries(relay_count):
-    simulation = create_saturated_district(relay_count=relay_count)
-    recipients = simulation.outsiders[0], simulation.coordinators[0]
-    sends = [
-        (handheld, handheld.send_text(recipient.address, "Segment 3 clear"))
-        for handheld, recipient in zip(simulation.handhelds, recipients, strict=True)
-    ]
-    simulation.wait_until(lambda: all(is_proven(*send) for send in sends), timeout_s=300)
+    for seed in 1, 2, 3:
+        simulation = create_saturated_district(seed=seed, relay_count=relay_count)
+        recipients = simulation.outsiders[0], simulation.coordinators[0]
+        sends = [
+            (handheld, handheld.send_text(recipient.address, "Segment 3 clear"))
+            for handheld, recipient in zip(simulation.handhelds, recipients, strict=True)
+        ]
+        simulation.wait_until(lambda sends=sends: all(is_proven(*send) for send in sends), timeout_s=300)
+
+
+def test_outsider_s_proof_overtakes_the_backlog_of_its_retries():
+    simulation = create_saturated_district()
+    handheld, outsider = simulation.handhelds[0], simulation.outsiders[0]
+    simulation.advance_time(240)
+    message_id = handheld.send_text(outsider.address, "Segment 3 clear")
+    simulation.wait_until(lambda: "Segment 3 clear" in outsider.list_inbox_contents(), timeout_s=300)
+    simulation.wait_until(lambda: is_proven(handheld, message_id), timeout_s=60)  # The backlog takes 120 s.

@@ -11,6 +11,7 @@ from random import Random
 from ridgemesh.core.arena import Arena
 from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.crypto.roster import Roster
+from ridgemesh.radio.fragments import get_whole_kind
 from ridgemesh.radio.link.queue import compute_digest
 from ridgemesh.radio.tables import RecentKeys
 
@@ -27,8 +28,7 @@ _RECENT_LIFETIME_S = 400.0  # Less than the interval at which a sender repeats i
 
 
 def is_broadcast_part(packet: Packet) -> bool:
-    kind = packet.payload[0] if packet.kind is PacketKind.FRAGMENT and packet.payload else packet.kind
-    return kind == PacketKind.GROUP
+    return get_whole_kind(packet) == PacketKind.GROUP
 
 
 def encode_broadcast_header(group: int) -> bytes:

@@ -5,11 +5,13 @@ from typing import NamedTuple
 
 from ridgemesh.core.arena import Arena
 from ridgemesh.core.errors import MalformedPacketError
-from ridgemesh.core.radio_packet import Packet, PacketKind
+from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
+from ridgemesh.core.sizes import ADDRESS_BYTES
 from ridgemesh.radio.link.queue import PacketQueue, compute_digest
 from ridgemesh.radio.wire.frame import Hop
 
 _HEADER = struct.Struct(">B2sB")  # packet kind, transfer id, index and count - 1 in 4 bits each
+_PATH_REQUEST_BYTES = 1 + ADDRESS_BYTES
 _REASSEMBLY_BYTES = 1024  # The largest packet at the smallest MTU, or the first halves of six others.
 
 
@@ -54,8 +56,21 @@ def is_link_fragment(packet: Packet) -> bool:
 
 def is_outsider_content(packet: Packet) -> bool:
     """Return whether `packet` is, or is a fragment of, a single packet or link traffic of an outsider."""
-    kind = packet.payload[0] if packet.kind is PacketKind.FRAGMENT and packet.payload else packet.kind
-    return kind in (PacketKind.OUTSIDER_DATA, PacketKind.LINK)
+    return get_whole_kind(packet) in (PacketKind.OUTSIDER_DATA, PacketKind.LINK)
+
+
+def is_lookup_part(packet: Packet) -> bool:
+    """Return whether `packet` is a path request, or a path response or one of its fragments."""
+    if get_whole_kind(packet) != PacketKind.GATEWAY_CONTROL:
+        return False
+    if packet.source == UPLINK_ADDRESS:
+        return len(packet.payload) > _PATH_REQUEST_BYTES  # A refusal and an announce request are shorter.
+    return len(packet.payload) == _PATH_REQUEST_BYTES
+
+
+def get_whole_kind(packet: Packet) -> int:
+    """Return the kind of `packet`, or of the packet that it is a fragment of."""
+    return packet.payload[0] if packet.kind is PacketKind.FRAGMENT and packet.payload else packet.kind
 
 
 def split_fragment(packet: Packet) -> Fragment:

@@ -82,13 +82,13 @@ class RecentKeys:
         self._lifetime_s = lifetime_s
         self._next_offset = 0
 
-    def get_age_s(self, key: bytes, now_s: float) -> float:
-        """Return the whole seconds since `key` was added, or infinity."""
+    def get_age_s(self, key: bytes, now_s: float, lifetime_s: float = math.inf) -> float:
+        """Return the whole seconds since `key` was added, or infinity. `lifetime_s` can end it sooner."""
         offset = _find_aligned(self._buffer, key, self._RECORD.size, len(self._buffer))
         if offset < 0:
             return math.inf
         age_s: int = (int(now_s) - self._RECORD.unpack_from(self._buffer, offset)[1]) & 0xFFFF
-        if age_s <= self._lifetime_s:
+        if age_s <= min(lifetime_s, self._lifetime_s):
             return age_s
         # Erase the expired record, so that it cannot hide a later record of the same key.
         self._RECORD.pack_into(self._buffer, offset, b"", 0)

@@ -8,7 +8,7 @@ from ridgemesh.core.radio_packet import NEARBY_ADDRESS, UPLINK_ADDRESS, Packet, 
 from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.broadcast import is_broadcast_part
 from ridgemesh.radio.context import RadioContext
-from ridgemesh.radio.fragments import Reassembler, is_outsider_content
+from ridgemesh.radio.fragments import Reassembler, is_lookup_part, is_outsider_content
 from ridgemesh.radio.link.layer import LinkLayer, is_new_message
 from ridgemesh.radio.link.queue import EntryState, QueueEntry, compute_age_s, compute_digest
 from ridgemesh.radio.routing.handheld import HandheldRouter
@@ -21,6 +21,8 @@ from ridgemesh.radio.wire.routing_items import parse_relay_report
 
 DUPLICATE_LIFETIME_S = 200.0
 
+# Each text to a stock client can need a path request and a response, whose bytes never change.
+_LOOKUP_DUPLICATE_LIFETIME_S = 22.0
 _DUPLICATE_COUNT = {Role.HANDHELD: 64, Role.RELAY: 256, Role.GATEWAY: 160}
 _CONTROL_KINDS = PacketKind.ATTACH, PacketKind.ROUTING
 _RELAY_BACKLOG_BYTES_MAX = 900  # With more, a node refuses new upward messages, so that replies go first.
@@ -102,7 +104,9 @@ class Forwarder:
             for attempt_id in range(first_id, first_id + ATTEMPT_ID_COUNT)
         }
         # The id that this node has used longest ago for the same content passes every duplicate filter.
-        attempt_id = max(keys, key=lambda attempt_id: self._duplicates.get_age_s(keys[attempt_id], now_s))
+        attempt_id = max(
+            keys, key=lambda attempt_id: self._get_age_s(packets[0], keys[attempt_id], now_s, is_sender=True)
+        )
         relay = 0
         if isinstance(router, RelayRouter):
             relay = self._context.own_address if is_upward else router.find_relay(packets[0].destination)
@@ -114,6 +118,13 @@ class Forwarder:
         if is_queued and not self._duplicates.contains_key(keys[attempt_id], now_s):
             self._duplicates.add_key(keys[attempt_id], now_s)
         return is_queued
+
+    def _get_age_s(self, packet: Packet, key: bytes, now_s: float, is_sender: bool = False) -> float:
+        """Return the age of `key` in the duplicate filter. A sender waits longer, for the time in transit."""
+        if not is_lookup_part(packet):
+            return self._duplicates.get_age_s(key, now_s)
+        lifetime_s = _LOOKUP_DUPLICATE_LIFETIME_S * self._context.time_scale * (1 + is_sender)
+        return self._duplicates.get_age_s(key, now_s, lifetime_s)
 
     def receive_hops(self, frame: Frame, data: bytes, now_s: float) -> None:
         """Take this node's packets from `frame`, and acknowledge it if that leaves the sender none."""
@@ -184,7 +195,7 @@ class Forwarder:
                 continue
             # A teammate's packet is often overheard on its way up, before it comes down with another id.
             key = _compute_key(packet, False, attempt_id)
-            if (age_s := self._duplicates.get_age_s(key, now_s)) == math.inf:
+            if (age_s := self._get_age_s(packet, key, now_s)) == math.inf:
                 self._duplicates.add_key(key, now_s)
                 self._deliver_whole_packet(packet, now_s)
             elif next_hop == own_address:
@@ -210,7 +221,7 @@ class Forwarder:
 
     def _accept_hop(self, router: RelayRouter, hop: Hop, frame: Frame, now_s: float) -> bool:
         packet, key = hop.packet, self._compute_hop_key(hop)
-        age_s = self._duplicates.get_age_s(key, now_s)
+        age_s = self._get_age_s(packet, key, now_s)
         is_from_handheld = packet.kind is PacketKind.MESSAGE and frame.advertisement is None
         if is_from_handheld and (frame.is_retry or age_s < math.inf):
             self._link.resend_proofs(packet.source, age_s if age_s < math.inf else 0, now_s)
