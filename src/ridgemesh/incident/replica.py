@@ -143,6 +143,10 @@ class Replica:
         """Whether the first exchange since the uplink became ready is still in progress."""
         return self._is_joining
 
+    def is_log_incomplete(self, now_s: float) -> bool:
+        """Return whether a peer's entries are being fetched, or its first reply is still expected."""
+        return self.is_catching_up or self._is_reply_expected(now_s)
+
     def acquire_lease(
         self,
         lease_id: bytes,
@@ -304,7 +308,7 @@ class Replica:
         is_confirmed = has_uplink and now_s - self._confirmed_at_s < PEER_TIMEOUT_S
         is_fetching = not self._fetcher.is_idle
         is_lagging = is_fetching and (not is_confirmed or self._fetcher.measure_lag_s(now_s) > _LAG_S_MAX)
-        if self.is_catching_up or is_lagging or self._is_reply_expected(now_s):
+        if self.is_log_incomplete(now_s) or is_lagging:
             return ReplicaState.CATCHING_UP
         return ReplicaState.CURRENT if is_confirmed or not self._list_peers() else ReplicaState.ALONE
 

@@ -11,7 +11,7 @@ from ipaddress import ip_address
 from operator import itemgetter
 from pathlib import Path
 
-from ridgemesh.core.errors import StorageError
+from ridgemesh.core.errors import NotFoundError, StorageError
 from ridgemesh.crypto.roster import Member, Role
 from ridgemesh.daemon.feeds.cot import (
     STALE_AFTER_S,
@@ -70,6 +70,7 @@ class CotFeed:
         self._stored_ends: set[str] = set()
         with suppress(StorageError):
             self._stored_ends = read_ended_uids(self._context.store)
+        self._raised_at_s: dict[bytes, float] = {}  # By notice id: the steady time of its last open event.
         self._sent_count = 0
         self._alerts_without_position = 0
 
@@ -173,7 +174,9 @@ class CotFeed:
         events: dict[Hashable, Callable[[], bytes]] = {}
         self._alerts_without_position, self._applied_ends = 0, set()
         assert self._context.roster is not None
-        for alert in self._list_alerts():
+        alerts = self._list_alerts()
+        missed_alerts = self._list_missed_ends(alerts)
+        for alert in alerts + missed_alerts:
             # A sender that was revoked with its radio still needs help, and its alert an end.
             if author := self._context.roster.find_record(self._sos.get_author(alert.message)):
                 fix = positions[author.address][1] if author.address in positions else self._get_fix(alert)
@@ -183,8 +186,10 @@ class CotFeed:
                 if alert.end:  # From now on, this node's own log says whether the end is valid.
                     self._peer_events.forget_end(get_alert_uid(author, notice.notice_id))
                 is_obsolete = not alert.end and self._is_alert_obsolete(author, notice.notice_id, fix)
-                if (self._is_log_forwarded or not is_shared) and not is_obsolete:
+                if (self._is_log_forwarded or not is_shared or alert in missed_alerts) and not is_obsolete:
                     events[state] = partial(encode_alert, *state, utc_s)
+                    if not alert.end:
+                        self._raised_at_s[notice.notice_id] = self._context.clock.get_steady_s()
                 self._alerts_without_position += fix is None
         shared_senders = set(list_shared_position_senders(self._context.store))
         for member, position in self._positions.list_forwarded_positions(self._is_log_forwarded):
@@ -238,6 +243,20 @@ class CotFeed:
             for alert in self._sos.list_active_alerts()
             if alert.state == "open" or get_steady_time_s(alert.message) > oldest_s
         ] + self._sos.list_ended_alerts(STALE_AFTER_S)
+
+    def _list_missed_ends(self, listed_alerts: list[SosAlert]) -> list[SosAlert]:
+        """Return the alerts that this feed still has on the map, but that ended too long ago to be listed.
+
+        No other coordinator repeats those cancellations, so they need no lease.
+        """
+        oldest_s = self._context.clock.get_steady_s() - STALE_AFTER_S
+        self._raised_at_s = {key: time_s for key, time_s in self._raised_at_s.items() if time_s > oldest_s}
+        listed_ids = {get_notice(alert.message).notice_id for alert in listed_alerts}
+        alerts = []
+        for notice_id in self._raised_at_s.keys() - listed_ids:
+            with suppress(NotFoundError):  # Its row was damaged.
+                alerts.append(self._sos.get_alert(notice_id))
+        return [alert for alert in alerts if alert.end]
 
     def _get_fix(self, alert: SosAlert) -> Position | None:
         notice, author = get_notice(alert.message), self._sos.get_author(alert.message)

@@ -29,8 +29,8 @@ class FeedArbiter:
     def acquire_feed(self, server_name: str | None, is_working: bool = True) -> bool:
         """`server_name` must be equal only for the same map server. With None, no other node takes over."""
         replica = self._replica
-        if replica and replica.is_catching_up:  # The cancellation of an SOS may be still to come.
-            return False
+        if replica and replica.is_log_incomplete(self._get_time_s()):
+            return False  # The cancellation of an SOS may be still to come.
         if replica is None or server_name is None:
             return True
         return replica.acquire_lease(sha256(server_name.encode()).digest(), self._get_time_s(), is_working)
