@@ -1,30 +1,36 @@
 """Nodes that have lost their state return to a hub that still has their paths."""
 
 import pytest
-from support.gateway_rig import create_attached_rig
+from support.simulation import create_chain, create_simulation
 
-from ridgemesh.radio.translation import sign_announce
-from ridgemesh.testbed.sim.flash import SimulatedFlash
+from ridgemesh.messaging.model import MessageStatus
+from ridgemesh.messaging.store.database import open_database
 
-SIGNS_OLD_TIME = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a hub ignores an older announce"
+
+@pytest.mark.parametrize(
+    ("previous_clock_error_s", "wiped_gateway_count", "downtime_s"),
+    [(0, 2, 30), (86_400, 2, 30), pytest.param(86_400, 0, 6 * 3600, marks=pytest.mark.slow)],
 )
-
-
-@pytest.mark.parametrize("previous_clock_error_s", [0, pytest.param(86_400, marks=SIGNS_OLD_TIME)])
-def test_wiped_handheld_takes_its_path_from_a_wiped_gateway(previous_clock_error_s):
-    rig, old_gateway, _ = create_attached_rig(gateway_count=2)
-    handheld = rig.handhelds[1]
-    old_gateway.attach_handheld(handheld, sends_announce=False)
-    emission_time_s = int(rig.now_s) + previous_clock_error_s
-    old_gateway.deliver_payload(handheld, sign_announce(rig.identities[handheld], None, emission_time_s))
-    rig.advance_time(30)
-    for gateway in rig.gateways:
-        gateway.crash_node()
-        gateway.flash = SimulatedFlash()
-        gateway.start_node()
-    rig.advance_time(30)
-    rig.announced_handhelds.clear()
-    rig.gateways[1].attach_handheld(handheld)
-    rig.advance_time(600)
-    rig.assert_reachable_by_outsider(handheld)
+def test_wiped_handheld_takes_its_path_from_a_gateway_that_forgot_it(
+    previous_clock_error_s, wiped_gateway_count, downtime_s
+):
+    links = create_chain("gateway0", "handheld0")
+    simulation = create_simulation(
+        links=links, gateway_count=2, outsider_count=1, startup_s=0, backbone={"announces_per_s": 0.1}
+    )
+    (handheld,), (outsider,) = simulation.handhelds, simulation.outsiders
+    handheld.host.utc_error_s = previous_clock_error_s
+    simulation.advance_time(300)
+    wiped_gateways = simulation.gateways[:wiped_gateway_count]
+    for node in handheld, *wiped_gateways:
+        simulation.crash_node(node, disk="empty")
+    handheld.host.database, handheld.host.utc_error_s = open_database(":memory:"), 0
+    simulation.apply_event("set_links", node=handheld, links=create_chain("handheld0", "gateway1"))
+    for gateway in wiped_gateways:
+        simulation.restart_node(gateway)
+    simulation.advance_time(downtime_s)
+    simulation.restart_node(handheld)
+    simulation.advance_time(600)
+    message_id = outsider.send_text(handheld.address, "Road is open")
+    simulation.wait_until(lambda: outsider.get_status(message_id) is MessageStatus.RECEIVED, timeout_s=60)
+    simulation.assert_promises_kept()

@@ -6,14 +6,20 @@ from contextlib import suppress
 from typing import Any
 
 from ridgemesh.core.errors import MalformedPacketError, StorageError
-from ridgemesh.core.payloads import AnnounceRequest, create_outbound_packet, parse_payload
+from ridgemesh.core.payloads import (
+    AnnounceRequest,
+    PathAnnounce,
+    SenderLookup,
+    create_outbound_packet,
+    parse_payload,
+)
 from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.crypto.roster import MEMBER_COUNT_MAX
 from ridgemesh.messaging.network import RADIO_PROFILE
 from ridgemesh.node.context import NodeContext
 from ridgemesh.node.endpoint import MESH_READING_INTERVAL_S, EndpointNode, create_messenger
 from ridgemesh.node.radio_node import RadioNode
-from ridgemesh.radio.translation import sign_announce
+from ridgemesh.radio.translation import parse_path_announce, sign_announce
 from ridgemesh.radio.wire.proofs import parse_aggregate_proof
 
 # The radio field has 32 bits. The margin leaves room to count on from a clock set far ahead.
@@ -34,6 +40,7 @@ class HandheldNode(RadioNode, EndpointNode):
         self._get_utc_s = context.endpoint.get_utc_s
         self._emission_time_s = 0
         self._announced_s = -math.inf
+        self._answered_request_count = 0
         self._timebase_id = self.radio.clock.timebase_id
         self._mesh_reading_due_s = math.inf  # The node's own timebase ends with its process.
         self._announce_reply: Packet | None = None
@@ -91,7 +98,9 @@ class HandheldNode(RadioNode, EndpointNode):
             with suppress(MalformedPacketError):
                 payload = parse_payload(packet)
                 if isinstance(payload, AnnounceRequest):
-                    self._send_announce(now_s)
+                    self._receive_announce_request(now_s)
+                elif isinstance(payload, PathAnnounce) and payload.public_key == self._identity.public_key:
+                    self._supersede_announce(parse_path_announce(payload).emission_time_s, now_s)
                 else:
                     self.messenger.receive_payload(payload, now_s)
         return True
@@ -109,6 +118,21 @@ class HandheldNode(RadioNode, EndpointNode):
                 self._unlisted_packets.append((packet, now_s))
             if is_own_proof or is_unlisted:
                 self._radio_updates.handle_unknown_member(now_s)
+
+    def _receive_announce_request(self, now_s: float) -> None:
+        """Repeated requests suggest that the hub has a later announce, from before this disk was wiped."""
+        announced_s = self._announced_s
+        self._send_announce(now_s)
+        if self._announced_s != announced_s:
+            self._answered_request_count += 1
+            if self._answered_request_count > 1 and self._answered_request_count.bit_count() == 1:
+                lookup = SenderLookup(self._identity.address)
+                self.radio.send_packet(create_outbound_packet(self._short_address, lookup), now_s)
+
+    def _supersede_announce(self, hub_emission_time_s: int, now_s: float) -> None:
+        if hub_emission_time_s > self._emission_time_s:
+            self._emission_time_s, self._announced_s = hub_emission_time_s, -math.inf
+            self._send_announce(now_s)
 
     def _send_announce(self, now_s: float) -> None:
         """Sign an announce that is newer than every earlier one, even if the clock was set back."""

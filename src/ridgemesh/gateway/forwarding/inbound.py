@@ -18,6 +18,7 @@ from ridgemesh.core.ports import RadioParameters
 from ridgemesh.core.radio_packet import PAYLOAD_BYTES_MAX
 from ridgemesh.core.sizes import ADDRESS_BYTES, SIGNATURE_BYTES
 from ridgemesh.crypto.identity import compute_address
+from ridgemesh.crypto.roster import Role
 from ridgemesh.crypto.token import truncate_mac
 from ridgemesh.gateway.forwarding.limiter import Limit
 from ridgemesh.gateway.forwarding.outbound import SENDER_LOOKUP_TICKS, list_requester_keys
@@ -104,8 +105,12 @@ class InboundForwarder:
         if announce.address != compute_address(announce.public_key):
             return Verdict.UNSOLICITED  # A handheld can use only an LXMF address, and would ask again.
         has_attributes = (announce.ratchet or announce.app_data) and len(packet.body) <= PAYLOAD_BYTES_MAX
+        member = self._channel.roster.find_member(announce.address)
         response = (
-            create_path_announce(packet) if has_attributes else payloads.PathResponse(announce.public_key)
+            create_path_announce(packet)
+            # A handheld looks up its own announce for the emission time.
+            if has_attributes or (member and member.role is Role.HANDHELD)
+            else payloads.PathResponse(announce.public_key)
         )
         verdict = Verdict.RADIO_UNAVAILABLE
         for key in keys:
