@@ -13,7 +13,7 @@ from support.commands import run_line
 from support.processes import provision_member, start_command, wait_until
 
 from ridgemesh.daemon.client import NodeClient
-from ridgemesh.messaging.model import CALLOUT_PREFIX_BYTES, Answer, InboxMessage
+from ridgemesh.messaging.model import CALLOUT_PREFIX_BYTES, Answer, InboxMessage, Notice, NoticeKind
 from ridgemesh.messaging.store.checkpoints import ClockCheckpoint, read_checkpoint, write_checkpoint
 from ridgemesh.messaging.store.database import open_database
 from ridgemesh.messaging.store.messages import MessageStore
@@ -22,8 +22,8 @@ from ridgemesh.node.files import write_private_file
 DATABASE_NAME = "state/messages.sqlite"
 
 
-def add_message(database, index, content):
-    message = InboxMessage(0, bytes([index]) * 32, bytes(16), content, index, index, False)
+def add_message(database, index, content, **fields):
+    message = InboxMessage(0, bytes([index]) * 32, bytes(16), content, index, index, False, **fields)
     MessageStore(database).add_inbox_message(message, assigned_order_key=index * 2048)
 
 
@@ -68,11 +68,34 @@ def test_merge_keeps_two_answers_that_have_the_same_row_id(base):
     assert [contents.count(answer) for answer in answers] == [1, 1]
 
 
-@pytest.mark.parametrize("target", ["base", "other"])
-def test_restore_that_is_killed_while_it_copies_messages_leaves_no_key(base, target):
+def test_merge_keeps_two_team_reports_that_have_the_same_row_id(base):
+    report = Notice(NoticeKind.TEAM, b"team-1", "Segment 4", team="Alpha")
+    for index, name in enumerate(("base", "copy")):
+        with closing(open_database(Path(name, DATABASE_NAME))) as database:
+            add_message(database, 2 + index, report, is_to_command=True)
+    run_line("restore copy base")
+    with closing(open_database(base / DATABASE_NAME)) as database:
+        assert sorted(message.message_id[0] for message in MessageStore(database).list_inbox()) == [1, 2, 3]
+
+
+SECRETS_ARE_STAGED = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a directory that appears atomically has another name before"
+)
+
+
+@pytest.mark.parametrize(
+    ("target", "function"),
+    [
+        ("base", "copy_database"),
+        ("other", "copy_database"),
+        ("base", "merge_backup"),
+        pytest.param("other", "_assign_owner", marks=SECRETS_ARE_STAGED, id="before_its_last_rename"),
+    ],
+)
+def test_restore_that_is_killed_leaves_no_key(base, target, function):
     script = (
         "import os, pathlib, ridgemesh.node.backup as backup;"
-        " backup.copy_database = lambda *arguments: os.kill(os.getpid(), 9);"
+        f" backup.{function} = lambda *arguments: os.kill(os.getpid(), 9);"
         f" backup.restore_node(pathlib.Path('copy'), pathlib.Path({target!r}))"
     )
     key_paths = set(Path().rglob("*.key"))

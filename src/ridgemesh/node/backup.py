@@ -55,10 +55,10 @@ def restore_node(backup_directory: Path, directory: Path) -> Path | None:
             lock_directory(directory),
             create_work_directory(directory / RESTORE_DIRECTORY_NAME) as staging_directory,
         ):
-            _copy_node(backup, NodeLayout(staging_directory))
-            staged = load_node(staging_directory)
-            _check_same_node(staged, layout, backup_directory)
-            return _merge_node(staged, layout, owner)
+            node, staged = load_node(backup_directory, checks_modes=False), NodeLayout(staging_directory)
+            _check_same_node(node, layout, backup_directory)
+            _copy_messages(backup, staged)
+            return _merge_node(node, staged.database, layout, owner)
 
 
 def _check_same_node(backup: ProvisionedNode, layout: NodeLayout, backup_directory: Path) -> None:
@@ -98,11 +98,14 @@ def _list_lost_files(backup: NodeLayout, layout: NodeLayout) -> list[Path]:
     return [path for path in paths if (backup.directory / path.name).exists()]
 
 
-def _merge_node(backup: ProvisionedNode, layout: NodeLayout, owner: os.stat_result) -> Path | None:
+def _merge_node(
+    backup: ProvisionedNode, database_path: Path, layout: NodeLayout, owner: os.stat_result
+) -> Path | None:
+    """`database_path` is a copy of the database of `backup`, if that has one."""
     candidates = (Path(f"{layout.state_directory}.replaced-{number}") for number in count(1))
     old_directory = next(path for path in candidates if not path.exists())
     lost_paths = _list_lost_files(backup.layout, layout)
-    if not (lost_paths or backup.layout.database.exists()):
+    if not (lost_paths or database_path.exists()):
         raise InputError("the backup has no messages to restore")
     try:
         for path in lost_paths:
@@ -111,10 +114,10 @@ def _merge_node(backup: ProvisionedNode, layout: NodeLayout, owner: os.stat_resu
                 old_directory.mkdir(mode=0o700, exist_ok=True)
                 write_private_file(old_directory / path.name, data)
             write_private_file(path, (backup.layout.directory / path.name).read_bytes())
-        if backup.layout.database.exists():
+        if database_path.exists():
             membership = load_node(layout.directory).membership
             layout.state_directory.mkdir(mode=0o700, exist_ok=True)
-            paths = layout.database, backup.layout.database, old_directory / layout.database.name
+            paths = layout.database, database_path, old_directory / layout.database.name
             merge_backup(*paths, backup.identity.address, membership.roster if membership else None)
     finally:
         _assign_owner([layout.state_directory, old_directory, *lost_paths], owner)
@@ -137,6 +140,14 @@ def _check_separation(source: Path, destination: Path) -> None:
         raise InputError(f"{destination} is inside {source}; choose a separate directory")
 
 
+def _copy_messages(source: NodeLayout, target: NodeLayout, checks_rows: bool = False) -> None:
+    if has_database_files(source.database):
+        target.state_directory.mkdir(mode=0o700)
+        target.database.touch(0o600)
+        copy_database(source.database, target.database, checks_rows)
+        sync_directory(target.state_directory)
+
+
 def _copy_node(source: NodeLayout, target: NodeLayout, checks_rows: bool = False) -> None:
     """A gateway's journal is left out, because it is soon stale and its peers have a copy."""
 
@@ -146,11 +157,7 @@ def _copy_node(source: NodeLayout, target: NodeLayout, checks_rows: bool = False
         return [name for name in names if name in (source.api_port.name, state) or name.startswith(prefixes)]
 
     # The keys come last, so that a kill during this long step leaves none behind.
-    if has_database_files(source.database):
-        target.state_directory.mkdir(mode=0o700)
-        target.database.touch(0o600)
-        copy_database(source.database, target.database, checks_rows)
-        sync_directory(target.state_directory)
+    _copy_messages(source, target, checks_rows)
     shutil.copytree(
         source.directory,
         target.directory,

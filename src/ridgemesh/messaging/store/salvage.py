@@ -275,6 +275,7 @@ class Salvager:
             names += ["row_id", "sender", "notice_kind", "notice_id", "author"]
             condition += " OR (row_id, sender, notice_kind, notice_id) = (?, ?, ?, ?) AND author IS ?"
             condition += " AND notice_kind != 'answer'"  # Every answer has the `notice_id` of its call-out.
+            condition += " AND NOT (notice_kind = 'team' AND is_to_command)"  # Each report is an event.
         query = f"SELECT {', '.join(row)} FROM {table} WHERE {condition}"
         return next(map(dict, self._store.execute_statement(query, *map(row.get, names))), None)
 
@@ -284,7 +285,8 @@ class Salvager:
             return None
         with suppress(TypeError, ValueError):  # An invalid row is rejected when it is written.
             fields = row["sender"], parse_content(row), row["created_at_s"], row["received_at_s"]
-            message = InboxMessage(0, row["message_id"], *fields, row["is_emergency"], author=row["author"])
+            details = {name: row[name] for name in ("is_emergency", "author", "is_to_command")}
+            message = InboxMessage(0, row["message_id"], *fields, **details)
             order = WrittenOrder(row["assigned_order_key"] % ORDER_KEY_COUNT, None, False)
             copy = find_other_copy(self._store, message, order)
             if copy and copy.row_id <= source.earlier_row_id_max[table]:
