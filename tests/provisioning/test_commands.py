@@ -16,6 +16,7 @@ from support.serial_devices import SerialTnc
 from ridgemesh.core.arena import Arena
 from ridgemesh.core.errors import InputError, StorageError
 from ridgemesh.crypto.roster_changes import get_update
+from ridgemesh.daemon.client import NodeClient
 from ridgemesh.messaging.model import InboxMessage, Location
 from ridgemesh.messaging.store.database import open_database
 from ridgemesh.messaging.store.messages import MessageStore
@@ -243,3 +244,31 @@ def test_publish_compares_the_update_with_the_unsaved_roster_of_the_node(nodes_d
     run_line("district merge d other/roster.bin")
     for _ in range(2):
         assert "passes on" in run_line("publish d/district.update -n d/nodes/base", expected_status=2)
+
+
+def test_publish_continues_after_a_peer_has_supplied_the_same_update(nodes_directory, monkeypatch):
+    run_line("district revoke d lost")
+    apply_item = NodeClient.apply_membership_item
+
+    def apply_item_after_peer(client, item, data):
+        for _ in range(2):
+            apply_item(client, item, data)
+
+    monkeypatch.setattr(NodeClient, "apply_membership_item", apply_item_after_peer)
+    with run_directory("base") as client:
+        run_line("publish d/district.update -n d/nodes/base")
+        assert client.get_status()["membership"]["key_epoch"] == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no restored file records the later epochs")
+def test_restored_authority_issues_no_key_that_a_revoked_device_holds(nodes_directory):
+    def read_district_key(directory, name):
+        node = load_node(nodes_directory / name)
+        update_file = read_update_file(Path(directory, "district.update"))
+        return update_file.unwrap_credentials(node.identity, node.membership.short_address).district_key
+
+    run_line("district backup d restored")
+    run_line("district revoke d alpha-1")
+    key_of_lost_device = read_district_key("d", "lost")
+    run_line("district revoke restored alpha-1 lost")
+    assert read_district_key("restored", "base") != key_of_lost_device

@@ -56,3 +56,11 @@ def test_originals_of_copied_directories_are_removed_unless_a_node_has_run_in_on
     run_line("district install d base --to desk")
     run_line("district remove-secrets d --all")
     assert read_secrets(Path("devices")).isdisjoint(read_contents("d"))
+
+
+def test_installation_of_all_devices_skips_a_revoked_one(nodes_directory):
+    run_line("district revoke d lost")
+    run_line("district add d roster.csv")
+    assert "Skipped d/nodes/lost" in run_line("district install d --all --to usb")
+    assert sorted(path.name for path in Path("usb").iterdir()) == ["alpha-1", "base", "lost_5", "north"]
+    assert "still in d: 0" in run_line("district remove-secrets d --all")

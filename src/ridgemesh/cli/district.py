@@ -12,6 +12,7 @@ from ridgemesh.provisioning.installation import (
     back_up_district,
     index_node_directories,
     install_node,
+    list_obsolete_directories,
     remove_node_directories,
     select_node_directories,
 )
@@ -132,7 +133,11 @@ def upgrade_roster(directory: Path) -> None:
 def install_devices(directory: Path, call_signs: list[str], is_all: bool, parent_directory: Path) -> None:
     """Move devices' directories, with their secrets, out of the district directory."""
     with open_district(directory) as district:
+        skipped_directories = list_obsolete_directories(district) if is_all else []
         for node_directory in _select_directories(district, call_signs, is_all):
+            if node_directory in skipped_directories:
+                click.echo(f"Skipped {node_directory}, which is revoked. `remove-secrets` deletes it.")
+                continue
             destination = install_node(district.layout, node_directory, parent_directory)
             click.echo(f"Moved {node_directory} to {destination}")
         _print_remaining_count(district)

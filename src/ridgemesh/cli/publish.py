@@ -2,7 +2,6 @@
 
 from contextlib import suppress
 from pathlib import Path
-from typing import Literal
 
 import click
 
@@ -13,25 +12,33 @@ from ridgemesh.crypto.roster_changes import get_update, undo_changes
 from ridgemesh.daemon.client import NodeClient, NodeUnavailableError
 
 
-def _change_roster(client: NodeClient, item: Literal["update", "abandonment"], data: bytes) -> None:
-    """Accept a change that is in force but unsaved, because the rest of a revocation must follow it."""
-    fingerprint = client.get_status()["membership"]["roster_fingerprint"]
+def _read_roster_version(client: NodeClient) -> tuple[int, bytes]:
+    status = client.get_status()["membership"]
+    return status["roster_number"], bytes.fromhex(status["roster_fingerprint"])
+
+
+def _apply_update(client: NodeClient, roster: Roster, number: int) -> None:
+    """Accept an error if the node has roster `number` anyway: from a peer, or in force but unsaved."""
     try:
-        client.apply_membership_item(item, data)
-    except StorageError:
-        if client.get_status()["membership"]["roster_fingerprint"] == fingerprint:
+        client.apply_membership_item("update", get_update(roster, number) or b"")
+    except (InputError, StorageError):
+        node_number, fingerprint = _read_roster_version(client)
+        if node_number < number or roster.get_fingerprint(node_number) != fingerprint:
             raise
 
 
 def _undo_conflicting_changes(client: NodeClient, roster: Roster, update_path: Path) -> None:
     """Bring the running node to an ancestor of `roster`. On a full disk, its roster.bin is obsolete."""
-    status = client.get_status()["membership"]
-    number = status["roster_number"]
-    if roster.get_fingerprint(number).hex() == status["roster_fingerprint"]:
+    number, fingerprint = _read_roster_version(client)
+    if roster.get_fingerprint(number) == fingerprint:
         return None
     for abandonment in roster.list_abandonments(number):
         try:
-            return _change_roster(client, "abandonment", abandonment)
+            return client.apply_membership_item("abandonment", abandonment)
+        except StorageError:
+            if _read_roster_version(client)[0] == number:
+                raise
+            return None  # It is in force, but unsaved.
         except NodeUnavailableError:
             raise
         except InputError:  # The node refuses the abandonment of another history.
@@ -82,8 +89,8 @@ def command(update_path: Path, directory: Path) -> None:
         return
     client = NodeClient(directory)
     _undo_conflicting_changes(client, roster, update_path)
-    for number in range(client.get_status()["membership"]["roster_number"] + 1, roster.number + 1):
-        _change_roster(client, "update", get_update(roster, number) or b"")
+    for number in range(_read_roster_version(client)[0] + 1, roster.number + 1):
+        _apply_update(client, roster, number)
     with suppress(StorageError):  # The key is in force anyway, and `is_saved` reports the failure.
         client.apply_membership_item("key", update_file.get_wrapped_grant(member.short_address))
     status = client.get_status()["membership"]

@@ -35,6 +35,15 @@ def select_node_directories(district: District, names: Sequence[str]) -> list[Pa
     return [directory for directory, address in addresses.items() if address in members or not names]
 
 
+def list_obsolete_directories(district: District) -> list[Path]:
+    """Return the directories of devices that are no longer members, and have never run there."""
+    return [
+        directory
+        for directory, address in index_node_directories(district.layout).items()
+        if not (district.roster.find_member(address) or NodeLayout(directory).state_directory.exists())
+    ]
+
+
 def install_node(layout: DistrictLayout, directory: Path, parent_directory: Path) -> Path:
     """Move `directory` into `parent_directory`. It is deleted only after its copy is durable."""
     destination = parent_directory / directory.name
