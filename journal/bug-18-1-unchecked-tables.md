@@ -10,7 +10,12 @@ Rows from before schema 6 were also shown with an altered sender, time or positi
 **Fix.** Schema 7 gives every row a checksum that triggers maintain. A recovery corrects one bit of a value, and otherwise removes the row. If that row is
 an urgent message's, all are shown again. Of 1,516 single flips, none changed an answer without a reported recovery. Flips in a record's header often cost that row.
 One made an incident look like a row without a checksum, so a table that has the column now requires it.
-Apart from incidents, these rows are checked at a start and by `backup`, and not at each read.
+A value above 8 KiB, such as the recipients of a group message in a region, was at first not corrected, because the search was quadratic. The bit is now located from the CRC in linear time.
+
+At first, only incidents were verified at each read. The API now also verifies the tables behind its lists of positions, members, conversations and urgent messages.
+
+**Open.** The other tables, such as counters and outsiders' keys and names, are checked only at a start and by `backup`. Sending reads them, so an error there would block every message, an SOS included, until a restart.
+`test_internal_row_that_is_altered_while_the_node_runs_is_not_used` is the expected failure.
 
 **Test.** `tests/messaging/store/test_table_damage.py`.
 

@@ -1,12 +1,15 @@
 """Damage to the tables other than the inbox and the outbox, and to rows that earlier releases saved."""
 
 import struct
-from contextlib import closing
+from contextlib import closing, suppress
 from random import Random
 
 import pytest
+from support.api import send_request
+from support.processes import provision_member, start_command, wait_until
 
 from ridgemesh.core.errors import StorageError
+from ridgemesh.daemon.client import NodeClient
 from ridgemesh.messaging.model import InboxMessage, Location, Notice, NoticeKind
 from ridgemesh.messaging.store import contacts, conversations
 from ridgemesh.messaging.store.database import open_database
@@ -135,6 +138,43 @@ def test_altered_group_message_is_reported_as_lost_and_not_sent(tmp_path, databa
     with recover_database(path) as recovered:
         store = MessageStore(recovered)
         assert (list_fanouts(store), store.get_counter(LOST_MESSAGE_COUNTER)) == ([], 1)
+
+
+@pytest.mark.parametrize("index", [0, 9001, 16 * 2000 - 1])
+def test_flipped_bit_in_a_long_list_of_recipients_is_corrected(tmp_path, database, index):
+    data = Random(1).randbytes(16 * 2000)
+    recipients = [data[start : start + 16] for start in range(0, len(data), 16)]
+    add_fanout(MessageStore(database), b"group2", StoredFanout(b"record", recipients, TIME_S, 600, 0))
+    offset = database.serialize().index(recipients[index // 16]) + index % 16
+    with recover_database(write_damaged_file(database, tmp_path, offset, 1 << index % 8)) as recovered:
+        assert list_fanouts(MessageStore(recovered)) == list_fanouts(MessageStore(database))
+
+
+def test_running_node_answers_nothing_from_an_altered_summary(tmp_path, database):
+    database.executescript("DELETE FROM fanouts; DELETE FROM outbox; DELETE FROM sent_notices")
+    directory = provision_member(tmp_path / "base", "Base", 1)
+    (directory / "state").mkdir(exist_ok=True)
+    (path := directory / "state/messages.sqlite").write_bytes(database.serialize())
+    with start_command("run", directory):
+        wait_until(NodeClient(directory).is_running)
+        for table, resource in (
+            ("urgent_messages", "/urgent"),
+            ("conversations", "/conversations"),
+            ("logged_contacts", "/members"),
+            ("contacts", "/positions"),
+        ):
+            assert send_request(directory, "GET", resource)[0] == 200
+            with closing(open_database(path)) as writer:
+                writer.execute(f"UPDATE {table} SET row_checksum = row_checksum + 1")
+            status_code, response = send_request(directory, "GET", resource)
+            assert status_code == 507 and table in response["error"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a start checks the internal tables")
+def test_internal_row_that_is_altered_while_the_node_runs_is_not_used(database):
+    database.deserialize(database.serialize().replace(b"Sheriff", b"Sherifg"))
+    with suppress(StorageError):
+        assert MessageStore(database).get_peer(OUTSIDER).display_name == "Sheriff"
 
 
 def test_altered_incident_is_not_returned_before_a_recovery(database):

@@ -55,6 +55,7 @@ from ridgemesh.messaging.notices import resend_message
 from ridgemesh.messaging.store import conversations, positions
 from ridgemesh.messaging.store.notices import NoticeCopy, list_deliveries
 from ridgemesh.messaging.store.positions import Position
+from ridgemesh.messaging.store.table_check import verify_tables
 from ridgemesh.node.names import match_team, resolve_address
 
 _BATCH_GAP_S = 0.005  # Another request takes several turns of the event loop.
@@ -115,6 +116,7 @@ class IncidentApi:
 
     async def _list_conversations(self, request: Request) -> dict[str, Any]:
         page = parse_query(request, OffsetQuery)
+        verify_tables(self._store, "conversations")
         records: list[ConversationRecord] = [
             {
                 **self._format_peer(peer),
@@ -147,6 +149,7 @@ class IncidentApi:
         return {}
 
     async def _list_positions(self, request: Request) -> dict[str, list[PositionRecord]]:
+        verify_tables(self._store, "contacts")
         newest_positions = [
             position
             for position in positions.list_newest_positions(self._store)
@@ -165,6 +168,7 @@ class IncidentApi:
         return {"positions": self._format_positions(track)}
 
     async def _list_urgent_messages(self, request: Request) -> dict[str, Any]:
+        verify_tables(self._store, "urgent_messages")
         messages = conversations.list_urgent_messages(self._store)
         return {"messages": list(map(self._mailbox.format_inbox_message, messages))}
 

@@ -22,6 +22,7 @@ from ridgemesh.incident.sos import SosService
 from ridgemesh.incident.team_changes import TeamService, find_newest_assignment, get_assignment_status
 from ridgemesh.incident.team_status import TeamState
 from ridgemesh.messaging.model import COMMAND_RECIPIENT
+from ridgemesh.messaging.store.table_check import verify_tables
 from ridgemesh.node.names import normalize_name, resolve_address
 
 
@@ -42,6 +43,7 @@ class TeamApi:
         )
 
     async def _list_members(self, request: Request) -> dict[str, Any]:
+        verify_tables(self._context.store, "contacts", "logged_contacts")
         assignments = read_assignments(self._context)
         records = [self._format_member(status, assignments) for status in self._read_accountability().members]
         has_command = self._context.list_other_coordinators()

@@ -6,6 +6,7 @@ from collections.abc import Callable, Iterable, Iterator
 from contextlib import closing, suppress
 from functools import cache
 from typing import Any, NamedTuple
+from zlib import crc32
 
 from ridgemesh.core.errors import InputError
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, Location
@@ -27,7 +28,7 @@ _STORAGE_CLASSES = {"TEXT": "t", "BLOB": "b", "INTEGER": "ir", "REAL": "ir", "NU
 _DISTINCTIVE_COLUMN_COUNT_MIN = 3  # A shorter record outside its tree could be that of an index.
 _UNALTERED_COLUMNS = "row_id", "message_id", "sender", "recipient", "text", "is_emergency", "is_lxmf"
 _TIME_S_MAX = 2**33
-_CORRECTED_BYTES_MAX = 8192  # The time to try each bit of a value grows with the square of its size.
+_ENUMERATED_BYTES_MAX = 8192  # The time to try each bit of a value grows with the square of its size.
 
 
 class _Column(NamedTuple):
@@ -117,12 +118,7 @@ def generate_rows(pages: PageReader, table: str) -> Iterator[Row]:
             row["is_shared"] = row["is_shared"] or int(row["recipient"] == COMMAND_RECIPIENT)
             row["key_generation"] = 0 if row["author"] else row["key_generation"]
         if table in AUXILIARY_CHECKSUM_COLUMNS:
-            short_names = [
-                name
-                for name in AUXILIARY_CHECKSUM_COLUMNS[table]
-                if not isinstance(value := row[name], bytes) or len(value) <= _CORRECTED_BYTES_MAX
-            ]
-            _correct_bit(row, "row_checksum", short_names, compute_checksum)
+            _correct_bit(row, "row_checksum", AUXILIARY_CHECKSUM_COLUMNS[table], compute_checksum)
             has_checksum = "row_checksum" in stored or b"row_checksum" in definition
             if has_checksum and row["row_checksum"] != compute_checksum(row):
                 continue
@@ -223,10 +219,33 @@ def _correct_bit(
         row[checksum_name] = actual
         return
     for name in names:
-        for value in _generate_neighbors(row[name]):
+        values: Iterable[object] = _generate_neighbors(row[name])
+        if isinstance(row[name], bytes) and len(row[name]) > _ENUMERATED_BYTES_MAX:
+            values = _locate_flipped_bits(row, name, expected, compute_checksum)
+        for value in values:
             if compute_checksum(row | {name: value}) == expected:
                 row[name] = value
                 return
+
+
+def _locate_flipped_bits(
+    row: Row, name: str, expected: int, compute_checksum: Callable[[Row], int]
+) -> Iterator[bytes]:
+    """Yield the neighbors of the bytes `row[name]` that can have the CRC `expected`, in linear time.
+
+    A bit's effect on a CRC is that of the same bit in the next byte, advanced by one zero byte.
+    """
+    value, actual, zero_crc = row[name], compute_checksum(row), crc32(b"\0")
+
+    def flip_bit(index: int, bit: int) -> bytes:
+        return bytes(value[:index] + bytes([value[index] ^ 1 << bit]) + value[index + 1 :])
+
+    for bit in range(8):
+        effect = actual ^ compute_checksum(row | {name: flip_bit(len(value) - 1, bit)})
+        for index in reversed(range(len(value))):
+            if effect == actual ^ expected:
+                yield flip_bit(index, bit)
+            effect = crc32(b"\0", effect) ^ zero_crc
 
 
 def _generate_neighbors(value: object) -> Iterator[object]:
