@@ -19,4 +19,4 @@ test's deadlines. In the other, two relays fell back to the other tree under loa
 In three runs on real processes, outsiders on both hubs proved a text within 21 to 80 s. With 0.3.0, one had not after 200 s.
 
 **Cost:** While hubs differ, packets for outsiders and announces take up to twice the airtime, and some beacons have 4 more bytes. Relays and gateways need
-the new release for the secondary route and the merge. A handheld whose path meets the secondary route only at the post's gateway does not reach the other hub.
+the new release for the secondary route and the merge. A handheld whose path meets the secondary route only at the post's gateway does not reach the other hub, which `bug-19-62-moved-handheld-loses-members.md` keeps open.

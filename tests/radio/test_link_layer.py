@@ -28,6 +28,7 @@ def create_link(next_hop=CHILD, own_address=FIRST_RELAY, ack_timeout_s=ACK_TIMEO
         is_further_along=lambda node, entry: node == next_hop,
         is_unreachable=lambda handheld: False,
         is_silent_relay=lambda next_hop: False,
+        needs_secondary_copy=lambda entry: False,
     )
     context = create_context(own_address)
     timing = CongestionControl(context, LOADED_ROUTE, 0)

@@ -158,3 +158,49 @@ def test_restarted_gateway_that_reaches_a_coordinator_is_a_root_at_once():
     for _ in range(60):
         simulation.advance_time(1)
         assert not gateway.node.radio.parent
+
+
+def start_post_beside_two_gateways(links, seed=1):
+    """gateway0 and gateway2, which serves handheld1, share a hub with an outsider but no coordinator."""
+    links = links + create_chain("gateway2", "handheld1")
+    simulation = create_simulation(seed, links=links, backbone={"announces_per_s": 0.1}, outsider_count=1)
+    simulation.add_hub()
+    for name in "gateway0", "gateway2", "outsider0":
+        simulation.runner.backbone.start_outage(name)
+    simulation.advance_time(900)
+    return simulation
+
+
+@pytest.mark.parametrize("text_bytes", [10, 110])
+@pytest.mark.parametrize(
+    "links",
+    [
+        TOPOLOGIES["handheld between gateways"],
+        TOPOLOGIES["adjacent branch"],
+        TOPOLOGIES["middle of a chain"],
+        create_chain("gateway0", "handheld0", "gateway1", "gateway0"),
+    ],
+)
+def test_handheld_in_the_tree_of_a_post_converses_with_a_handheld_on_the_other_hub(links, text_bytes):
+    simulation = start_post_beside_two_gateways(links)
+    handheld, peer = simulation.handhelds
+    for sender, recipient in (handheld, peer), (peer, handheld):
+        message_id = sender.send_text(recipient.address, Random(1).randbytes(text_bytes).hex())
+        simulation.wait_until(partial(is_proven, sender, message_id), 180)
+    assert_two_way_contact(simulation, handheld, *simulation.coordinators)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a root forwards nothing to another hub")
+@pytest.mark.parametrize("recipient", ["outsider0", "handheld1"])
+def test_handheld_that_hears_only_the_post_reaches_the_other_hub(recipient):
+    simulation = start_post_beside_two_gateways(create_chain("handheld0", "gateway1", "gateway0"))
+    assert_delivered(simulation, simulation.handhelds[0], simulation.nodes[recipient], 600)
+
+
+@pytest.mark.slow
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a handheld's update goes only to its parent")
+def test_silent_handheld_of_the_post_is_reached_from_the_other_hub():
+    links = create_chain("gateway0", "relay0", margin_db=8) + create_chain("gateway1", "relay0", "handheld0")
+    simulation = start_post_beside_two_gateways(links)
+    simulation.advance_time(6 * 3600)  # Its lease at gateway0 ends.
+    assert_delivered(simulation, *reversed(simulation.handhelds), 600)

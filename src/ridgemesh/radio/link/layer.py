@@ -28,6 +28,7 @@ from ridgemesh.radio.link.queue import (
     AWAITS_PROOF_FLAG,
     FRAME_IDS_BYTES,
     REPEATED_FLAG,
+    SECONDARY_FLAG,
     EntryState,
     PacketQueue,
     QueueEntry,
@@ -58,6 +59,7 @@ _RANKS: dict[int, int] = {
     PacketKind.HEALTH: 3,
 }
 _EMERGENCY_RANK_OFFSET = max(_RANKS.values())
+_SECONDARY_DELAY_COUNT = 3  # Acknowledgement timeouts. The sender's own retry must come later.
 _ATTEMPT_COUNT_MAX = 20
 _LAST_HOP_ATTEMPT_COUNT_MAX = 8
 
@@ -76,6 +78,9 @@ class Routes(Protocol):
 
     def needs_second_copy(self, entry: QueueEntry) -> bool:
         """Return whether a packet for an outsider, which its next hop has taken, goes to the parent too."""
+
+    def needs_secondary_copy(self, entry: QueueEntry) -> bool:
+        """Return whether a packet for a handheld, which the parent has taken, goes to the other hub too."""
 
     def is_silent_relay(self, next_hop: int) -> bool: ...
 
@@ -319,8 +324,11 @@ class LinkLayer:
         for entry in entries:
             if entry.flags & AWAITS_PROOF_FLAG:
                 due_s = now_s + self._timing.draw_proof_timeout_s(entry.is_emergency, now_s)
-                flags = entry.flags
-                if acknowledger == entry.destination and not flags & REPEATED_FLAG:
+                flags = entry.flags & ~SECONDARY_FLAG
+                if self._routes.needs_secondary_copy(entry):  # A prompt proof saves that copy.
+                    timeout_s = self._timing.get_ack_timeout_s(entry.is_emergency, acknowledger, now_s)
+                    due_s, flags = now_s + _SECONDARY_DELAY_COUNT * timeout_s, flags | SECONDARY_FLAG
+                elif acknowledger == entry.destination and not flags & REPEATED_FLAG:
                     # A proof leaves with the first acknowledgement, so a missing one is lost.
                     due_s = now_s + self._timing.get_ack_timeout_s(entry.is_emergency, acknowledger, now_s)
                     flags |= REPEATED_FLAG
@@ -331,26 +339,28 @@ class LinkLayer:
                 )
         fragments = [entry for entry in entries if self._is_handheld and entry.kind == PacketKind.FRAGMENT]
         finished_entries = [e for e in entries if not e.flags & AWAITS_PROOF_FLAG and e not in fragments]
-        for is_first_copy in False, True:  # The two groups can have different routes.
-            if group := [entry for entry in fragments if entry.is_first_outsider_copy == is_first_copy]:
+        for is_secondary in False, True:  # The two groups can have different routes.
+            if group := [entry for entry in fragments if entry.prefers_secondary_route == is_secondary]:
                 finished_entries += self._accept_fragments(group, now_s)
         return [entry for entry in finished_entries if not self._start_second_copy(entry, now_s)]
 
     def _start_second_copy(self, entry: QueueEntry, now_s: float) -> bool:
-        """Return whether the acknowledged `entry` stays queued for the parent."""
-        if is_needed := entry.is_first_outsider_copy and self._routes.needs_second_copy(entry):
+        """Return whether the acknowledged `entry` stays queued for its other route."""
+        if entry.is_first_outsider_copy and self._routes.needs_second_copy(entry):
             flags = entry.flags | REPEATED_FLAG
-            self._release_entry(
-                entry._replace(flags=flags, next_hop=0, attempt_count=0, frame_ids=b""), now_s
-            )
-        return is_needed
+        elif self._routes.needs_secondary_copy(entry):
+            flags = entry.flags | SECONDARY_FLAG
+        else:
+            return False
+        self._release_entry(entry._replace(flags=flags, next_hop=0, attempt_count=0, frame_ids=b""), now_s)
+        return True
 
     def _accept_fragments(self, entries: list[QueueEntry], now_s: float) -> list[QueueEntry]:
         """Keep a handheld's fragments until one relay has had them all, since two trees cannot join them."""
         for entry in entries:
             self.queue.store_entry(entry._replace(state=EntryState.ACCEPTED, due_s=now_s + self._lifetime_s))
-        group = PacketKind.FRAGMENT, entries[0].is_first_outsider_copy
-        fragments = [e for e in self.queue.list_entries() if (e.kind, e.is_first_outsider_copy) == group]
+        group = PacketKind.FRAGMENT, entries[0].prefers_secondary_route
+        fragments = [e for e in self.queue.list_entries() if (e.kind, e.prefers_secondary_route) == group]
         strays = [
             e for e in fragments if e.state == EntryState.ACCEPTED and e.next_hop != entries[0].next_hop
         ]
@@ -372,7 +382,8 @@ class LinkLayer:
         if entries := [e for e in self.list_entries(EntryState.ACCEPTED) if e.flags & AWAITS_PROOF_FLAG]:
             self.record_proof(frame, now_s)
             delay_s = self._timing.draw_backoff_s(entries[0], now_s)
-            self._release_entry(entries[0]._replace(flags=entries[0].flags | REPEATED_FLAG), now_s + delay_s)
+            flags = entries[0].flags & ~SECONDARY_FLAG | REPEATED_FLAG
+            self._release_entry(entries[0]._replace(flags=flags), now_s + delay_s)
             self.update_timers(now_s)
 
     def expect_proof(self, digest: bytes) -> None:

@@ -20,7 +20,8 @@ _EMERGENCY_FLAG = 0x02
 AWAITS_PROOF_FLAG = 0x04
 # The packet has been accepted before. It now asks its relay for a retained proof, or goes to a second hub.
 REPEATED_FLAG = 0x08
-_ATTEMPT_ID_SHIFT = 4
+SECONDARY_FLAG = 0x10  # The parent has taken this packet for a handheld. It now takes the secondary route.
+_ATTEMPT_ID_SHIFT = 5
 _STAMPS_PER_S = 8
 _STAMP_MODULUS = 2**16
 _KINDS = tuple(PacketKind)
@@ -85,6 +86,10 @@ class QueueEntry(NamedTuple):
     @property
     def is_first_outsider_copy(self) -> bool:
         return is_for_outsider(self.kind, self.destination) and not self.flags & REPEATED_FLAG
+
+    @property
+    def prefers_secondary_route(self) -> bool:
+        return self.is_first_outsider_copy or bool(self.flags & SECONDARY_FLAG)
 
     @property
     def attempt_id(self) -> int:

@@ -273,7 +273,9 @@ class Forwarder:
                 return True  # It came by a secondary route, whose start sends the second copy.
         elif router.has_secondary_uplink and self._context.is_handheld(packet.destination):
             # The handheld can be on either hub. A refusal must not block the copy for the parent.
-            self._deliver_whole_packet(packet, now_s)
+            is_delivered = self._deliver_whole_packet(packet, now_s)
+            if not router.tree.find_path(hop.relay):  # It came by a secondary route.
+                return is_delivered
         if packet.kind in _CONTROL_KINDS and router.ends_reports(packet.source):
             return packet.kind is PacketKind.ATTACH or self._deliver_packet(packet, now_s)
         if self._is_unroutable(packet.destination):

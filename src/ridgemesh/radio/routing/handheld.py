@@ -141,7 +141,10 @@ class HandheldRouter(Router):
 
     def needs_second_copy(self, entry: QueueEntry) -> bool:
         """A relay of the parent's tree sends that copy itself."""
-        return self.command_reach.is_avoided(entry.next_hop) > self.command_reach.is_avoided(self.parent)
+        return self._is_in_other_tree(entry.next_hop)
+
+    def _is_in_other_tree(self, relay: int) -> bool:
+        return self.command_reach.is_avoided(relay) > self.command_reach.is_avoided(self.parent)
 
     def observe_frame(self, frame: Frame, margin_db: float | None, now_s: float) -> None:
         sender = frame.sender
@@ -314,7 +317,7 @@ class HandheldRouter(Router):
         self.neighbors.record_ack(acknowledger)
         neighbor = self.neighbors.get_neighbor(acknowledger)
         self.solicitor.reset_backoff()
-        if not self._context.is_relay(next_hop):
+        if not self._context.is_relay(next_hop) or (may_turn and self._is_in_other_tree(next_hop)):
             return
         if not (neighbor and neighbor.has_uplink):  # The relay lists its handhelds when it gets an uplink.
             self.record_registration(next_hop, now_s)

@@ -249,9 +249,14 @@ class RelayRouter(Router):
 
     def _observe_upward_hop(self, sender: int, hop: Hop) -> None:
         """The next hop is the parent of `sender`, unless the packet may be on a secondary route."""
-        is_addressed = hop.next_hop == self._context.own_address
-        may_be_secondary = self.secondary_route.is_advertised or not is_addressed
-        if not (may_be_secondary and is_for_outsider(hop.packet.kind, hop.packet.destination)):
+        is_addressed, packet = hop.next_hop == self._context.own_address, hop.packet
+        if self._context.is_handheld(packet.destination):
+            has_route = any(map(self.command_reach.has_secondary_route, (sender, hop.next_hop)))
+            may_be_secondary = self.secondary_route.is_advertised if is_addressed else has_route
+        else:
+            has_route = self.secondary_route.is_advertised or not is_addressed
+            may_be_secondary = has_route and is_for_outsider(packet.kind, packet.destination)
+        if not may_be_secondary:
             self._observe_child(sender, is_addressed)
 
     def _observe_child(self, relay: int, is_child: bool) -> None:
@@ -420,6 +425,15 @@ class RelayRouter(Router):
             if neighbor.has_uplink and not self.command_reach.lacks_command(neighbor.address):
                 return neighbor.address
         return 0
+
+    def get_secondary_hop(self, entry: QueueEntry) -> int:
+        """A packet for a handheld from outside this subtree has come by a secondary route."""
+        is_in_transit = (
+            self.secondary_route.is_advertised
+            and self._context.is_handheld(entry.destination)
+            and not self.tree.find_path(entry.relay)
+        )
+        return self.secondary_route.get_next_hop(entry, is_in_transit)
 
     def needs_second_copy(self, entry: QueueEntry) -> bool:
         return entry.next_hop == self.secondary_route.next_hop != 0 and bool(self.tree.find_path(entry.relay))

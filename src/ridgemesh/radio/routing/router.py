@@ -8,7 +8,7 @@ from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.context import RadioContext
 from ridgemesh.radio.link.estimator import LinkEstimator, Neighbor
-from ridgemesh.radio.link.queue import QueueEntry
+from ridgemesh.radio.link.queue import SECONDARY_FLAG, QueueEntry
 from ridgemesh.radio.routing.budget import ControlBudget
 from ridgemesh.radio.routing.command_reach import CommandReach
 from ridgemesh.radio.routing.secondary_route import SecondaryRoute
@@ -135,6 +135,15 @@ class Router(ABC):
 
     def get_secondary_hop(self, entry: QueueEntry) -> int:
         return self.secondary_route.get_next_hop(entry)
+
+    def needs_secondary_copy(self, entry: QueueEntry) -> bool:
+        return (
+            self.secondary_route.next_hop not in (0, entry.next_hop)
+            and entry.is_upward
+            and self._context.is_handheld(entry.destination)
+            and self._context.is_relay(entry.next_hop)
+            and not entry.flags & SECONDARY_FLAG
+        )
 
     @abstractmethod
     def needs_second_copy(self, entry: QueueEntry) -> bool: ...

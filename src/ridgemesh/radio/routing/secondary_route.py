@@ -1,7 +1,8 @@
 """The route to a gateway without a coordinator, for a node whose own tree has one.
 
 The two trees then use hubs that are not connected, and no node knows which hub has an outsider. A packet
-for an outsider therefore takes this route first, and is then sent to the parent as well.
+for an outsider therefore takes this route first, and is then sent to the parent as well. A packet for a
+handheld takes the two in the other order, because the parent's tree usually has its recipient.
 """
 
 from collections.abc import Callable, Container
@@ -47,7 +48,8 @@ class SecondaryRoute:
     def select_own_uplink(self) -> None:
         self.next_hop, self.is_advertised = 0, True
 
-    def get_next_hop(self, entry: QueueEntry) -> int:
-        """Return 0 unless the next attempt of `entry` takes this route."""
-        is_used = self.next_hop and entry.is_first_outsider_copy and entry.attempt_count < _ATTEMPT_COUNT_MAX
-        return self.next_hop if is_used else 0
+    def get_next_hop(self, entry: QueueEntry, is_in_transit: bool = False) -> int:
+        """Return 0 unless the next attempt of `entry` takes this route, as one that `is_in_transit` does."""
+        if not self.next_hop or entry.attempt_count >= _ATTEMPT_COUNT_MAX:
+            return 0
+        return self.next_hop if entry.prefers_secondary_route or is_in_transit else 0
