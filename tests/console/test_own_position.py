@@ -105,12 +105,20 @@ def test_age_of_a_fix_includes_the_delay_of_its_request(start_node, node_fix_age
     assert client.send_sos(request | {"fix_age": fix_age | {"age_s": 2}})["notice_id"] == alert["notice_id"]
 
 
-def test_sos_has_the_fix_from_before_a_reload(start_node, open_console):
+@pytest.mark.parametrize(("is_rebooted", "expected_lat"), [(False, 46.5), (True, 46.1)])
+def test_sos_has_the_fix_from_before_a_reload_unless_its_age_is_unknown(
+    start_node, open_console, is_rebooted, expected_lat
+):
     _, client = start_node("Team 1")
     report_position(client, age_s=86_400)
     page = open_sos_view(open_console, client)
     page.add_init_script("navigator.geolocation.watchPosition = () => 1")  # The browser gets no further fix.
+    if is_rebooted:
+        status = client.get_status()
+        status["daemon"]["boot_id"] = "next"
+        page.route("**/api/v1/status", lambda route: route.fulfill(json=status))
     page.reload()
     expect(page.locator("#sos-position")).to_contain_text("Position")
     click_button(page, "Send SOS")
-    assert wait_until(client.list_sos_alerts)[0]["location"]["lat"] == pytest.approx(46.5)
+    (alert,) = wait_until(lambda: page.wait_for_timeout(10) or client.list_sos_alerts())
+    assert alert["location"]["lat"] == pytest.approx(expected_lat)

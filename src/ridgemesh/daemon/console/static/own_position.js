@@ -5,25 +5,22 @@
 import { requestRefresh } from "./api.js";
 import { saveItem } from "./drafts.js";
 import { getAgeS, getNodeTimeS } from "./format.js";
-import { createTimestamp, measureAgeS } from "./timestamps.js";
+import { createTimestamp, isFromPresentBoot, measureAgeS } from "./timestamps.js";
 
 const FRESH_FIX_AGE_MAX_S = 60;
 const BROWSER_ACCURACY_MAX_M = 500;
 const STORAGE_KEY = "browser-fix";
-const CLOCK_ERROR_MAX_S = 30;
 
 let browserFix = null;
 
 /**
  * Return the `location` and the `timestamp` of the browser's last fix, or null. It outlives a view and a reload,
- * because the browser may get no further fix. A stored fix from the future has no known age.
+ * because the browser may get no further fix. After a reboot a stored fix has no known age, since a clock may stop.
  */
 export function getBrowserFix() {
   const storedFix = JSON.parse(localStorage.getItem(STORAGE_KEY));
-  if (!storedFix) return browserFix;
-  const ageS = measureAgeS(storedFix.timestamp);
-  const isNewest = !browserFix || ageS < measureAgeS(browserFix.timestamp);
-  return isNewest && ageS > -CLOCK_ERROR_MAX_S ? storedFix : browserFix;
+  if (!storedFix || !isFromPresentBoot(storedFix.timestamp)) return browserFix;
+  return browserFix && measureAgeS(browserFix.timestamp) < measureAgeS(storedFix.timestamp) ? browserFix : storedFix;
 }
 
 export class OwnPosition {

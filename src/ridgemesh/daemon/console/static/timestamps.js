@@ -17,8 +17,10 @@ export function createTimestamp(ageS) {
   return { bootId, uptimeS: getUptimeS() - ageS, browserTimeS: Date.now() / 1000 - ageS };
 }
 
+export const isFromPresentBoot = (timestamp) => timestamp.bootId === bootId;
+
 export function measureAgeS(timestamp) {
-  return timestamp.bootId === bootId ? getUptimeS() - timestamp.uptimeS : Date.now() / 1000 - timestamp.browserTimeS;
+  return isFromPresentBoot(timestamp) ? getUptimeS() - timestamp.uptimeS : Date.now() / 1000 - timestamp.browserTimeS;
 }
 
 /** Return the `fix_age` of a request that is about to start. */
