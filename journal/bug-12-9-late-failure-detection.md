@@ -14,3 +14,7 @@ for 300 s, probes up to three of them. If none acknowledges, it reports `no_mode
 
 **Cost:** 288 bytes of each relay's and gateway's state. A few missed beacons can briefly show no gateway. An idle gateway
 without children probes every 10 minutes, and shows `no_modem` if its only links work in one direction.
+
+**Limit:** A gateway that hears no node cannot test its transmitter. Its radio is half-duplex, so only another radio can confirm a frame, and a dead antenna looks exactly like an empty cell.
+The same holds for an unused gateway that hears only other trees, since a link that works in one direction looks like a dead transmitter. Neither breaks a promise: no message counts as delivered,
+a handheld there shows no gateway, and the first one that solicits a beacon causes a probe.

@@ -17,3 +17,7 @@ outsider's reply was dropped. No entry is now created without flash.
 
 **Cost:** A gateway with failed flash again refuses messages to outsiders at any priority, and tells their senders. Outsiders cannot write to a handheld without
 an entry. If the gateway restarts, members' packets for such a handheld wait until it is heard again.
+
+**Open:** The refusal of an emergency to an outsider. For a lone gateway, no fix exists: the reply must be admitted after a restart, and nothing else survives one.
+With peers, their replicas could replace the flash. That was not built. The catch-up after a restart, the handheld's announce and part of each remote entry all use the gateway's own flash,
+and the wait for the peers would have to end in a refusal instead of after 1 s. `test_emergency_to_an_outsider_passes_failed_flash_while_peers_can_store_its_entry` is a strict expected failure.

@@ -37,6 +37,12 @@ def test_handheld_prefers_a_distant_gateway_to_one_with_failed_flash():
     assert_delivered(simulation, simulation.handhelds[0], simulation.outsiders[0])
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an entry needs the gateway's own flash")
+def test_emergency_to_an_outsider_passes_failed_flash_while_peers_can_store_its_entry():
+    simulation = start_district_with_failed_flash(gateway_count=3, outsider_count=1)
+    assert_delivered(simulation, simulation.handhelds[0], simulation.outsiders[0], 600, priority="emergency")
+
+
 def test_failed_flash_leaves_no_entry_that_a_restart_would_lose():
     rig = Rig(gateway_count=1)
     (gateway,), (known, new), outsider = rig.gateways, rig.handhelds[:2], rig.random.randbytes(16)
