@@ -1,5 +1,7 @@
 """Failures that the health table or a handheld's status must show."""
 
+import math
+
 import pytest
 from support.simulation import create_chain, create_simulation
 
@@ -62,3 +64,18 @@ def test_handheld_shows_no_uplink_once_its_gateway_is_overdue():
     simulation = create_simulation(startup_s=900)
     simulation.crash_node(simulation.gateways[0])
     simulation.wait_until(lambda: not simulation.handhelds[0].get_node_status()["radio"]["has_uplink"], 90)
+
+
+@pytest.mark.parametrize("downtime_s", [700, math.inf])
+@pytest.mark.parametrize("neighbor", ["gateway1", "relay0"])
+def test_working_gateway_stays_up_after_its_neighbor_fails(neighbor, downtime_s):
+    links = create_chain("handheld0", "gateway0", neighbor)
+    simulation = create_simulation(links=links, backbone={"announces_per_s": 0.1})
+    simulation.crash_node(simulation.handhelds[0])
+    simulation.advance_time(200)
+    simulation.crash_node(simulation.nodes[neighbor])
+    for elapsed_s in range(0, 1200, 50):
+        if elapsed_s == downtime_s:
+            simulation.restart_node(simulation.nodes[neighbor])
+        simulation.advance_time(50)
+        assert get_gateway_state(simulation) == "up"

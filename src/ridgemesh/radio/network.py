@@ -324,6 +324,18 @@ class RadioNetwork:
         targets += [router.last_solicitor] * (router.solicited_s > since_s)
         return targets and targets + [handheld for handheld, _ in router.list_routes()[-1:]]
 
+    def is_audible(self, target: int, probed_s: float, solicitation_age_max_s: float) -> bool:
+        """Return whether `target` was running at `probed_s`, so that it should have answered a probe.
+
+        A handheld solicits only every few minutes, so a recent solicitation counts for it.
+        """
+        router = self._get_relay_router()
+        if neighbor := router.neighbors.get_neighbor(target):
+            return neighbor.heard_s > probed_s
+        if all(map(self._context.is_handheld, (target, router.last_solicitor))):
+            return router.solicited_s > probed_s - solicitation_age_max_s
+        return target == router.last_solicitor and router.solicited_s > probed_s
+
     def has_unsent_upward_packet(self) -> bool:
         return any(entry.is_upward and not entry.attempt_count for entry in self._link.queue.list_entries())
 

@@ -21,6 +21,7 @@ class TransmitMonitor:
         self._probe_allowed_s = now_s + (_STARTUP_S + _SILENCE_MIN_S) * time_scale
         self._probed_s = math.inf  # Finite while probes await their acknowledgements.
         self._failed_probe_s = -math.inf
+        self._targets: list[int] = []
 
     def is_unheard(self, now_s: float) -> bool:
         return self._failed_probe_s > max(
@@ -34,9 +35,12 @@ class TransmitMonitor:
                 now_s if radio.answered_s < self._probed_s else math.inf
             )  # The duty cycle delays them.
         if now_s >= self._probed_s + _PROBE_TIMEOUT_S * self._time_scale:
-            self._failed_probe_s, self._probed_s = self._probed_s, math.inf
+            if any(radio.is_audible(target, self._probed_s, silence_s) for target in self._targets):
+                self._failed_probe_s = self._probed_s
+            self._probed_s = math.inf
         if now_s < max(self._probe_allowed_s, radio.answered_s + silence_s):
             return
-        for target in radio.list_probe_targets(now_s - silence_s):
+        for target in (targets := radio.list_probe_targets(now_s - silence_s)):
             if radio.send_packet(Packet(PacketKind.HEALTH, UPLINK_ADDRESS, target, b""), now_s):
+                self._targets = targets
                 self._probed_s, self._probe_allowed_s = now_s, now_s + _PROBE_INTERVAL_S * self._time_scale
