@@ -34,7 +34,7 @@ The test is `test_handheld_s_unicast_group_message_soon_reaches_a_member_that_it
 
 **Coordinators.** The tester of messages, a model, found that a coordinator that was never heard still waited, because it heard no broadcast. Ranking coordinators above such handhelds was built and undone:
 the last handheld of the test above then had its text after 300 to 320 s, beyond the limit. A gateway now passes a handheld's broadcast to the coordinators too, which answer a query at once.
-A coordinator's own copy for a peer waited 185 s in the simulator, and now 5 s, because any message of the incident log shows that the peer is on. The tests are in `test_unheard_coordinator.py`.
+A coordinator's own copy for a peer waited 185 s in the simulator, and now 5 s, because any message of the incident log shows that the peer is on. The tester of field use, a model, showed that a peer which started later also waited for the repairs of a broadcast. A peer that was silent for 45 s now gets its pending messages at once. The tests are in `test_unheard_coordinator.py`.
 
 **Without an uplink.** A root without an uplink now distributes a broadcast in its own tree, and still keeps it for the uplink. Only the query uses that. A group message that was broadcast in one partition
 would leave the members of all others to the slow repairs. A gateway that acts as a relay had passed a broadcast only toward handhelds on its own whitelist, and now passes it toward all.

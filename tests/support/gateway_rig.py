@@ -101,7 +101,7 @@ class Coordinator(HubClient):
             self.channel,
             self.rig.random,
             self._receive_member_packet,
-            lambda address, now_s: self.resend_addresses.append(address),
+            lambda address, now_s, current_packets: self.resend_addresses.append(address),
         )
 
     def handle_connected(self):

@@ -1,7 +1,7 @@
 """An endpoint's messaging interface: submission, and the dispatch of received packets."""
 
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Sequence, Set
 from contextlib import contextmanager
 from typing import Any
 
@@ -229,10 +229,15 @@ class Messenger:
             self._outsiders.receive_payload(payload, now_s)
         self._outbox.resume_key_lookups(now_s)
 
-    def resend_pending(self, address: bytes, now_s: float) -> None:
-        """Retry the messages to `address` at once, because a new path to it is known."""
+    def resend_pending(
+        self, address: bytes, now_s: float, current_packets: Set[Packet] = frozenset()
+    ) -> None:
+        """Retry the messages to `address` at once, because a new path to it is known.
+
+        The attempts with one of `current_packets` take that path already.
+        """
         self._outbox.release_group_copies(address, now_s)
-        self._outbox.restart_attempts(address, now_s)
+        self._outbox.restart_attempts(address, now_s, current_packets)
 
     def handle_route_change(self, now_s: float) -> None:
         self._outsiders.handle_route_change(now_s)

@@ -18,7 +18,7 @@ from ridgemesh.gateway.peers.messages import (
     parse_attachment_batch,
 )
 from ridgemesh.incident.alert_backup import AlertBackup
-from ridgemesh.incident.replica import Replica
+from ridgemesh.incident.replica import HEARTBEAT_INTERVAL_S, Replica
 from ridgemesh.incident.shared_outbox import OutboxArbiter
 from ridgemesh.node.backbone_endpoint import BackboneEndpointNode
 from ridgemesh.node.context import NodeContext
@@ -31,6 +31,7 @@ from ridgemesh.node.updates.updater import MembershipUpdater
 from ridgemesh.radio.wire.routing_items import MESH_TIME_MAX_S
 
 _ATTACHMENT_QUERY_INTERVAL_S = 300.0
+_PEER_SILENCE_S = 1.5 * HEARTBEAT_INTERVAL_S
 _MESH_TIME_DELAY_MAX_S = 15.0
 _OUTAGE_DETECTION_S = 90.0  # A session stays ready for up to this long after the hub has lost its path.
 
@@ -75,6 +76,7 @@ class CoordinatorNode(BackboneEndpointNode):
         self._attachment_query_due_s = now_s
         self._mesh_query_due_s = math.inf
         self._online_at_s: float | None = None  # The last time at which the session was ready.
+        self._peer_times_s: dict[bytes, float] = {}  # When each was last heard.
         self._pacer = AnnouncePacer(self._session, self._channel, now_s)
         self._health = HealthReplicator(roster, short_address, now_s)
         self._tracer = Tracer(roster, short_address)
@@ -211,6 +213,14 @@ class CoordinatorNode(BackboneEndpointNode):
     def _send_incident_message(self, coordinator: int, message: bytes, now_s: float) -> None:
         self._channel.send_message(coordinator, MessageType.INCIDENT, message, now_s)
 
+    def _record_peer(self, address: bytes, now_s: float) -> None:
+        """No gateway lists a coordinator, so its traffic for the incident log shows that it is on."""
+        if now_s - self._peer_times_s.get(address, -math.inf) > _PEER_SILENCE_S:
+            self.messenger.resend_pending(address, now_s)
+        elif self.messenger.needs_attachments:
+            self.messenger.record_attachment(address, now_s)
+        self._peer_times_s[address] = now_s
+
     def _receive_data(self, body: bytes, now_s: float) -> None:
         message = self._channel.receive_body(body, now_s)
         if isinstance(message, Message):
@@ -235,8 +245,7 @@ class CoordinatorNode(BackboneEndpointNode):
         elif message.message_type == MessageType.GROUP and message.sender.role is Role.GATEWAY:
             self.messenger.broadcasts.receive_presence_query(message.content, now_s)
         elif message.message_type == MessageType.INCIDENT:
-            if self.messenger.needs_attachments:  # No gateway lists a coordinator.
-                self.messenger.record_attachment(message.sender.address, now_s)
+            self._record_peer(message.sender.address, now_s)
             self.replica.receive_datagram(message.sender, message.content, now_s)
             self._transport.release_replies(now_s)
         elif message.message_type == MessageType.ANNOUNCE_SLOT:

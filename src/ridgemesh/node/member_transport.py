@@ -2,7 +2,7 @@
 
 import math
 from collections import OrderedDict, deque
-from collections.abc import Callable
+from collections.abc import Callable, Set
 from random import Random
 
 from ridgemesh.backbone.member_channel import MemberChannel, Message, MessageType
@@ -30,13 +30,14 @@ _COMMAND_REPLY_DELAY_MAX_S = 0.5
 _HELD_REPLY_AGE_S_MAX = 5.0
 _HELD_REPLY_COUNT_MAX = 256
 _CROSSING_TIME_S = 2.0  # A younger message has crossed the batch, and is in that gateway's radio queue.
+_RECENT_MESSAGE_COUNT_MAX = 1024
 _DELIVERY_ID_COUNT_MAX = 4096
 _ANSWER_TIMEOUT_S = 30.0  # Of a query for attachments, on the slowest supported uplink.
 _ANSWERED_AGE_S_MIN = 2 * RECENT_OBSERVATION_S  # An answer states no lower age.
 
 
 class MemberTransport:
-    """`resend_pending(address, now_s)` is called for a handheld that has just become reachable.
+    """`resend_pending(address, now_s, current_packets)` is called for a handheld that has become reachable.
 
     Replies to messages for command are held until `commits` has no peer to wait for, and while
     `is_catching_up()`.
@@ -47,7 +48,7 @@ class MemberTransport:
         channel: MemberChannel,
         random: Random,
         receive_packet: Callable[[Packet, float], None],
-        resend_pending: Callable[[bytes, float], None],
+        resend_pending: Callable[[bytes, float, Set[Packet]], None],
         is_catching_up: Callable[[], bool] = lambda: False,
         commits: CommitTracker | None = None,
         count_storage_failures: Callable[[], int] = lambda: 0,
@@ -63,7 +64,7 @@ class MemberTransport:
         self._unreplicated_replies: list[tuple[list[bytes], PendingDelivery]] = []  # With their log keys.
         self._held_replies: deque[PendingDelivery] = deque(maxlen=_HELD_REPLY_COUNT_MAX)
         self._delivery_ids: OrderedDict[tuple[int, int], None] = OrderedDict()  # With their origins.
-        self._message_times_s: dict[int, float] = {}  # The latest for each destination.
+        self._recent_messages: deque[tuple[float, Packet]] = deque(maxlen=_RECENT_MESSAGE_COUNT_MAX)
         self._command_delivery: Delivery | None = None  # While `receive_packet` handles one.
         self._missed_age_s, self._answer_deadline_s = 0.0, -math.inf  # Of the query after an outage.
 
@@ -82,7 +83,7 @@ class MemberTransport:
 
     def send_packet(self, packet: Packet, now_s: float) -> None:
         if packet.kind == PacketKind.MESSAGE:
-            self._message_times_s[packet.destination] = now_s
+            self._recent_messages.append((now_s, packet))
         request = self._command_delivery
         if request is None or request.packet.source != packet.destination:
             self.dispatcher.send_packet(packet, now_s)
@@ -146,10 +147,11 @@ class MemberTransport:
         if now_s < self._answer_deadline_s and not batch.has_come_online:
             age_s_max = max(self._missed_age_s, _ANSWERED_AGE_S_MIN)
             handhelds = [handheld for handheld, age_s in batch.observations if age_s <= age_s_max]
-        repeated_handhelds = set(self.dispatcher.list_message_destinations())
+        current_packets = set(self.dispatcher.list_messages())
+        current_packets |= {
+            packet for time_s, packet in self._recent_messages if now_s - time_s <= _CROSSING_TIME_S
+        }
         self.dispatcher.repeat_packets(handhelds, now_s)
         for handheld in filter(None, map(self._channel.roster.get_member, handhelds)):
             self.dispatcher.record_serving_gateway(handheld.short_address, gateway)
-            age_s = now_s - self._message_times_s.get(handheld.short_address, -math.inf)
-            if age_s > _CROSSING_TIME_S and handheld.short_address not in repeated_handhelds:
-                self._resend_pending(handheld.address, now_s)
+            self._resend_pending(handheld.address, now_s, current_packets)

@@ -216,3 +216,17 @@ def test_packets_that_a_root_keeps_for_absent_handhelds_delay_no_other():
     simulation.advance_time(60)
     sender.send_text(member.address, "Go to segment 4")
     simulation.wait_until(member.list_inbox_contents, timeout_s=60)
+
+
+@pytest.mark.parametrize("lead_s", [0, 5])
+def test_earlier_order_is_resent_at_an_attachment_just_after_a_newer_one(lead_s):
+    simulation = create_simulation(handheld_count=1, startup_s=0, backbone={"announces_per_s": 0.1})
+    coordinator, member = simulation.coordinators[0], simulation.handhelds[0]
+    simulation.crash_node(member)
+    simulation.advance_time(120)
+    coordinator.send_text(member.address, "Go to the north ridge")
+    simulation.advance_time(30)
+    simulation.restart_node(member)
+    simulation.advance_time(lead_s)
+    coordinator.send_text(member.address, "Take the litter")
+    simulation.wait_until(lambda: len(member.list_inbox_contents()) == 2, timeout_s=60)

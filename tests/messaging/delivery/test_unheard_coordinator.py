@@ -30,3 +30,17 @@ def test_coordinator_s_long_group_message_soon_reaches_its_peer():
         sender, GroupService(sender.node.messenger).send_group_message, None, Random(0).randbytes(150).hex()
     )
     simulation.wait_until(peer.list_inbox_contents, timeout_s=30)
+
+
+def test_coordinator_that_starts_after_a_broadcast_gets_its_copy_at_once():
+    simulation = create_simulation(
+        1, handheld_count=132, coordinator_count=2, startup_s=0, backbone={"announces_per_s": 0.1}
+    )
+    sender, peer = simulation.coordinators
+    for node in *simulation.handhelds, peer:
+        simulation.crash_node(node)
+    simulation.advance_time(120)
+    call_node(sender, GroupService(sender.node.messenger).send_group_message, None, "Missing hiker")
+    simulation.advance_time(600)
+    simulation.restart_node(peer)
+    simulation.wait_until(peer.list_inbox_contents, timeout_s=30)

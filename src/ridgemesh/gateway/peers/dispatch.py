@@ -133,9 +133,9 @@ class Dispatcher:
     def cancel_packet(self, packet: Packet) -> None:
         self._store_deliveries([p for p in self._state.load_deliveries() if p.packet != packet])
 
-    def list_message_destinations(self) -> list[int]:
+    def list_messages(self) -> list[Packet]:
         packets = (pending.packet for pending in self._state.load_deliveries())
-        return [packet.destination for packet in packets if packet.kind == PacketKind.MESSAGE]
+        return [packet for packet in packets if packet.kind == PacketKind.MESSAGE]
 
     def handle_timer(self, now_s: float) -> list[Packet]:
         """Send the attempts that are due, and return the packets whose last attempt has timed out."""

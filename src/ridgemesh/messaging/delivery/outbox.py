@@ -11,11 +11,12 @@ A message that another coordinator sends is on standby: it has no attempts, and 
 import heapq
 import math
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Set
 from contextlib import suppress
 from typing import Any
 
 from ridgemesh.core.errors import StorageError
+from ridgemesh.core.radio_packet import Packet
 from ridgemesh.crypto.stored_proof import StoredProof
 from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.delivery.congestion import CongestionController
@@ -250,10 +251,12 @@ class Outbox:
                     flow.resume_at_s = max(now_s, flow.paused_until_s)
                 self._request_dispatch(now_s)
 
-    def restart_attempts(self, address: bytes, now_s: float) -> None:
+    def restart_attempts(
+        self, address: bytes, now_s: float, current_packets: Set[Packet] = frozenset()
+    ) -> None:
         """Repeat the attempts in flight to `address` at once, without counting a timeout."""
         for entry in reversed(list(self._in_flight.values())):
-            if entry.message.recipient == address:
+            if entry.message.recipient == address and current_packets.isdisjoint(entry.sent_packets):
                 entry.first_sent_at_s = None
                 self._detach_entry(entry, now_s)
                 entry.flow.waiting.appendleft(entry)
