@@ -8,6 +8,6 @@
 
 **Fix.** It skips only the attempts that are on their way.
 
-**Test.** `test_earlier_order_is_resent_at_an_attachment_just_after_a_newer_one` in `tests/messaging/delivery/test_absent_recipients.py`, simulated. Both cases fail without the fix.
+**Test.** `test_earlier_order_is_resent_at_an_attachment_just_after_a_newer_one` in `tests/messaging/delivery/test_absent_recipients.py`, simulated. Both cases fail without the fix. With the finder's script on real processes, the older order followed after 1 s.
 
 **Cost.** None.
