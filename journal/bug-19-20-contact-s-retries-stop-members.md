@@ -16,8 +16,7 @@ Windows of 45 s were chosen because more texts passed a relay.
 The finder's script still stalled on seed 2. Each text first waited for a path response behind the whole backlog, and then for its proof. The first transmission of each now goes ahead, as link packets do. A proof then took 10 to 24 s instead of 123 to 137 s, on four simulated seeds.
 The script also showed [19.23](bug-19-23-repeated-lookups-dropped.md). On real processes, seed 2 now ends with 1 of 38 texts pending instead of 11, and seed 1 with 2. Those waited for an ordinary retry.
 
-**Still open.** Behind relays, orders now pass in 30 to 146 s, but a handheld's text took about 110 to over 660 s, with a reply every 15 or 20 s on seeds 1 to 3. That load exceeds the route's capacity. The gateway cannot remove the
-copies, because [it cannot recognize them](bug-11-11-same-size-message.md).
+**Still open.** Behind relays, orders now pass in 30 to 146 s, but a handheld's text took about 110 to over 660 s, with a reply every 15 or 20 s on seeds 1 to 3. That load exceeds the route's capacity. [19.25](bug-19-25-stock-retries-crowd-out-replies.md) removes a part of the copies.
 
 **Test.** `tests/promises/test_outsider_retries.py`, simulated. Its four passing cases fail at eb9421f, and the case behind two relays is an expected failure.
 

@@ -160,7 +160,7 @@ class Boundary:
             self._is_online,
         )
         self._inbound = InboundForwarder(
-            arena, whitelist, channel, attachments, router, paths, radio_parameters
+            arena, whitelist, channel, attachments, router, paths, cache, radio_parameters
         )
         self.airtime_limits = self._inbound.airtime.limits
 

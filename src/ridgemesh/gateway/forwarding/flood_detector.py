@@ -49,6 +49,9 @@ class FloodDetector:
         self._buffer[:] = records.ljust(self.STATE_BYTES, b"\0")
         return bool(unproven_ms > _UNPROVEN_AIRTIME_MS_MAX)
 
+    def has_unproven_airtime(self, flow_id: int) -> bool:
+        return any(key == flow_id and unproven_ms for key, unproven_ms, _ in _FLOW.iter_unpack(self._buffer))
+
     def record_proof(self, flow_id: int) -> None:
         """Deduct more than one packet, because one proof also answers a client's retries."""
         for index, (key, unproven_ms, arrival_s) in enumerate(_FLOW.iter_unpack(self._buffer)):

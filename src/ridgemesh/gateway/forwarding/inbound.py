@@ -1,5 +1,6 @@
 """Backbone to radio: judges the packets that passed the filter. Being whitelisted is not being trusted."""
 
+import math
 from functools import partial
 
 from ridgemesh.backbone.announce import parse_announce
@@ -30,12 +31,14 @@ from ridgemesh.gateway.peers.channel import PeerChannel
 from ridgemesh.gateway.peers.routing import DeliveryRouter
 from ridgemesh.gateway.whitelist.entries import EntryKind, LocalEntry, PathState, ReplyEntry
 from ridgemesh.gateway.whitelist.filter import Verdict
+from ridgemesh.gateway.whitelist.handheld_cache import HandheldAttribute, HandheldCache
 from ridgemesh.gateway.whitelist.tables import Whitelist
 from ridgemesh.radio.translation import create_link_packet, create_link_payload, create_path_announce
 
 # A burst of forged proofs must leave some of the handheld's airtime for the real one.
 _REPEATED_PROOF_INTERVAL_S = 5.0
 _REPEATED_PROOF_LIMIT = Limit(b"proof", 1.0, 8 * _REPEATED_PROOF_INTERVAL_S)
+_RATCHET_LOOKUP_AGE_MAX_S = 3600.0  # A position report's lookup can precede its contact by 30 minutes.
 _LINK_REQUEST_SIZES = (64, 67)
 _LINK_BODY_BYTES_MAX = 496
 _LINK_CONTEXTS = (
@@ -61,6 +64,7 @@ class InboundForwarder:
         attachments: Attachments,
         router: DeliveryRouter,
         paths: PathStateMachine,
+        cache: HandheldCache,
         radio_parameters: RadioParameters,
     ) -> None:
         self._whitelist = whitelist
@@ -68,6 +72,7 @@ class InboundForwarder:
         self._attachments = attachments
         self._router = router
         self._paths = paths
+        self._cache = cache
         self.airtime = UntaggedAirtime(arena, radio_parameters, whitelist)
 
     def receive_packet(self, packet: BackbonePacket, now_s: float) -> Verdict:
@@ -124,6 +129,10 @@ class InboundForwarder:
                     payloads.create_inbound_packet(entry.handheld, response), now_s
                 )
                 is_contact = key == packet.destination and entry.lifetime_ticks > SENDER_LOOKUP_TICKS
+                if announce.ratchet:
+                    self._cache.set_time(HandheldAttribute.RATCHET_LOOKUP, entry.handheld, now_s)
+                else:
+                    self._cache.remove_attribute(HandheldAttribute.RATCHET_LOOKUP, entry.handheld)
                 lifetime_ticks = entry.lifetime_ticks if is_contact else 0
                 self._whitelist.update_entry(EntryKind.REMOTE, key, ReplyEntry(lifetime_ticks), now_s)
         return verdict
@@ -198,9 +207,14 @@ class InboundForwarder:
         short_address, body = handheld.short_address, packet.body
         if not is_data:
             return self._send_payload(short_address, payloads.InboundLinkRequest(body), traffic_class, now_s)
-        # The detector can mistake a new message for a retry, so it must not judge a possible reply.
         is_unsolicited = not entry.has_outsider_contact
         payload = payloads.InboundData(truncate_mac(body))
+        # The detector can mistake a new reply for a retry, and only a stock client soon repeats that reply.
+        lookup_age_s = self._cache.get_age_s(HandheldAttribute.RATCHET_LOOKUP, short_address, now_s, math.inf)
+        if not is_unsolicited and lookup_age_s <= _RATCHET_LOOKUP_AGE_MAX_S:
+            radio_packet = payloads.create_inbound_packet(short_address, payload)
+            if self.airtime.is_surplus_retry(radio_packet, len(body), self._attachments.radio, now_s):
+                return Verdict.REPLAYED
         if (
             is_unsolicited
             and self.airtime.retries.is_retry(short_address, len(body), now_s)

@@ -9,7 +9,8 @@ TOKEN_BODY_SIZES = range(96, 497, 16)  # An ephemeral key and a token of whole b
 # copy is admitted in case the radio lost the first.
 _RETRY_DELAY_MIN_S = 9.0
 _RETRY_DELAY_MAX_S = 36.0
-# Two intervals of dropping are at least 25 s apart. That exceeds any gap between stock attempts, and one
+_BACKLOG_RETRY_DELAY_MAX_S = 44.0  # A backlog explains the missing proof, so the last copy is dropped too.
+# Two intervals of dropping are at least 17 s apart. That exceeds any gap between stock attempts, and one
 # interval is shorter than all five, so at least one attempt of every message passes.
 _RETRY_WINDOW = Limit(b"retry", 1.0, 52.0)
 
@@ -17,24 +18,25 @@ _RETRY_WINDOW = Limit(b"retry", 1.0, 52.0)
 class RetryDetector:
     """A window lasts from an admitted packet until the handheld's next proof, and uses one limiter slot."""
 
-    def __init__(self, limiter: RateLimiter) -> None:
+    def __init__(self, limiter: RateLimiter, name: bytes = b"") -> None:
         self._limiter = limiter
+        self._name = name
 
-    def is_retry(self, handheld: int, size_bytes: int, now_s: float) -> bool:
-        remaining_s = self._limiter.get_used_s(_RETRY_WINDOW, _create_key(handheld, size_bytes), now_s)
-        return _RETRY_DELAY_MIN_S < _RETRY_WINDOW.burst_s - remaining_s < _RETRY_DELAY_MAX_S
+    def is_retry(self, handheld: int, size_bytes: int, now_s: float, has_backlog: bool = False) -> bool:
+        delay_max_s = _BACKLOG_RETRY_DELAY_MAX_S if has_backlog else _RETRY_DELAY_MAX_S
+        remaining_s = self._limiter.get_used_s(_RETRY_WINDOW, self._create_key(handheld, size_bytes), now_s)
+        return _RETRY_DELAY_MIN_S < _RETRY_WINDOW.burst_s - remaining_s < delay_max_s
 
     def record_packet(self, handheld: int, size_bytes: int, now_s: float) -> None:
         """Open a window, unless one is open."""
-        key = _create_key(handheld, size_bytes)
+        key = self._create_key(handheld, size_bytes)
         self._limiter.acquire_allowance(_RETRY_WINDOW, key, _RETRY_WINDOW.burst_s, now_s)
 
     def observe_outbound_packet(self, packet: Packet) -> None:
         """Close the windows of the source of `packet` if it is a proof."""
         if packet.kind == PacketKind.OUTSIDER_PROOF:
             for size_bytes in TOKEN_BODY_SIZES:
-                self._limiter.reset_allowance(_RETRY_WINDOW, _create_key(packet.source, size_bytes))
+                self._limiter.reset_allowance(_RETRY_WINDOW, self._create_key(packet.source, size_bytes))
 
-
-def _create_key(handheld: int, size_bytes: int) -> bytes:
-    return handheld.to_bytes(2) + size_bytes.to_bytes(2)
+    def _create_key(self, handheld: int, size_bytes: int) -> bytes:
+        return self._name + handheld.to_bytes(2) + size_bytes.to_bytes(2)

@@ -64,6 +64,8 @@ class UntaggedAirtime:
         self.limits = RateLimiter(arena, "airtime_limits", _SLOT_COUNT - _POOL_COUNT)
         self._flood_detector = FloodDetector(arena)
         self.retries = RetryDetector(self.limits)
+        # No proof closes these windows, because the next could open in time for a reply's next attempt.
+        self._contact_retries = RetryDetector(self.limits, b"contact")
 
     def admit_packet(
         self,
@@ -109,6 +111,23 @@ class UntaggedAirtime:
         limit, cost_s = TrafficClass.DATA.value.limit, self._compute_cost_s(packet)
         reserve_s = cost_s if cost_s <= limit.burst_s / 4 else limit.burst_s / 2
         return self.limits.has_allowance(limit, packet.destination.to_bytes(2), cost_s + reserve_s, now_s)
+
+    def is_surplus_retry(self, packet: Packet, body_bytes: int, radio: RadioPort, now_s: float) -> bool:
+        """Record a contact's `packet`. Return whether it is a suspected retry beyond the guaranteed share.
+
+        Five copies of each reply would saturate a long route, and the delay would cause further retries.
+        """
+        traffic_class, handheld = TrafficClass.DATA_AFTER_CONTACT, packet.destination
+        is_retry = self._contact_retries.is_retry(
+            handheld, body_bytes, now_s, radio.queued_outsider_bytes > 0
+        )
+        self._contact_retries.record_packet(handheld, body_bytes, now_s)
+        cost_s = self._compute_cost_s(packet)
+        return (
+            is_retry
+            and self._flood_detector.has_unproven_airtime(_compute_flow_id(handheld, traffic_class))
+            and not self._has_guaranteed_share(*traffic_class.value, handheld.to_bytes(2), cost_s, now_s)
+        )
 
     def record_path_response(self, packet: Packet, now_s: float) -> None:
         """Charge a response that a recent packet from the backbone may have caused."""

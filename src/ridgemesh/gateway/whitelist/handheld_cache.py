@@ -20,6 +20,7 @@ class HandheldAttribute(IntEnum):
     UNANSWERED_MESSAGE = 3  # The first one that was transmitted since the observation.
     OUTSIDER_CONTACT = 4
     ANNOUNCE_REQUEST = 5
+    RATCHET_LOOKUP = 6  # Its latest path response had a ratchet, as that of a stock client has.
 
 
 class HandheldCache:

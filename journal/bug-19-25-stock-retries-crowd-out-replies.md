@@ -1,0 +1,33 @@
+# One reply a minute from a stock client filled the queue, and replies were lost
+
+**Found by.** The tester of the core, a model, on real processes.
+
+**Symptom.** A contacted stock client sent a handheld behind two relays eight opportunistic replies, one a minute. Two never arrived, and the others were up to 4 minutes late.
+
+**Cause.** The round trip exceeds the client's retry intervals, so each reply came five times. The gateway admitted every copy from a contact. The copies filled the queue and counted as a flood, so that all five of a later reply were refused.
+
+**Fix.** The filter for [strangers' retries](bug-11-11-same-size-message.md) now also judges a contact's packets, under three conditions that keep it from losing a reply:
+
+- The handheld's latest lookup had a ratchet. Such a client repeats a dropped reply within 12 s, and a ridgemesh node does not.
+- The packet exceeds the guaranteed share, and an earlier one is unproven. A conversation whose proofs return in time loses nothing.
+- No proof closes a window. The periods of dropping then stay shorter than the five attempts, and further apart than any two.
+
+The fifth copy still passes in case the radio lost the first, unless outsiders' packets are queued. These are simulated runs of 10 minutes with a stock client's retries, on seeds 1 and 2:
+
+| Relays, text and interval | Replies shown before | After | Longest delay before | After |
+| --- | --- | --- | --- | --- |
+| 2, 240 bytes, 60 s | 17 of 20 | 20 | 238 s | 176 s |
+| 3, 60 bytes, 60 s | 20 of 20 | 20 | 267 s | 129 s |
+| 2, 30 bytes, 30 s | 35 of 40 | 40 | 367 s | 245 s |
+| 0, 30 bytes, 15 s | 80 of 80 | 80 | 164 s | 21 s |
+| 0, 30 bytes, 10 s | 115 of 120 | 119 | 155 s | 155 s |
+| 1, 240 bytes, 45 s | 26 of 28 | 27 | 224 s | 222 s |
+
+Holding the suspected copies instead of dropping them was rejected on paper: nothing ever tells the gateway that one was a copy.
+
+**Still open.** Replies that are under 52 s apart can fall between two windows, and then still cost three copies, as in the last two rows. The lookup is known only in the memory of the gateway that passed it, so the filter is off after that
+gateway's restart, until the handheld's next text, and at another gateway that owns the hub path. `test_retries_of_a_stock_contact_get_no_spare_airtime_after_a_restart` is an expected failure.
+
+**Test.** `tests/gateway/test_stock_retries.py`, simulated. The cases with a ratchet fail without the fix.
+
+**Cost.** A reply of the same size as an unproven one can pass only with a later attempt, up to 35 s late. If the handheld also has a ridgemesh outsider as a contact, that one's reply then waits for its retry.
