@@ -117,6 +117,16 @@ def test_callout_is_answered_with_one_tap_and_counted(district, open_console, de
     expect(phone.locator("#own-answer")).to_contain_text("Not availableDelivered")
     expect(page.locator("#tally")).to_have_text("0 coming · 1 not available · 1 no answer")
 
+    def add_answer_without_a_delivery(route):
+        group = route.fetch().json()
+        group["answers"].append(answer | {"address": "ab" * 16, "call_sign": "Volunteer"})
+        route.fulfill(json=group | {"coming_count": 1})
+
+    page.route(re.compile("/groups/[0-9a-f]{12}$"), add_answer_without_a_delivery)
+    page.reload()
+    expect(page.locator("#coming .row")).to_contain_text("VolunteerComing at")
+    expect(page.locator("#tally")).to_have_text("1 coming · 1 not available · 1 no answer")
+
 
 def test_team_is_formed_on_one_console_and_disbanded_on_another(
     district, open_console, device, save_screenshot

@@ -17,7 +17,16 @@ from ridgemesh.incident.groups import GroupService
 from ridgemesh.incident.markers import list_markers, remove_marker
 from ridgemesh.incident.team_changes import TEAM_EXPIRY_S, TeamService, get_assignment_status
 from ridgemesh.incident.timeline import Timeline
-from ridgemesh.messaging.model import COMMAND_RECIPIENT, Location, Marker, MarkerKind, get_notice
+from ridgemesh.messaging.model import (
+    COMMAND_RECIPIENT,
+    Answer,
+    Location,
+    Marker,
+    MarkerKind,
+    Notice,
+    NoticeKind,
+    get_notice,
+)
 from ridgemesh.messaging.notices import resend_message
 from ridgemesh.messaging.store.database import open_database
 from ridgemesh.messaging.store.groups import list_received_group_messages
@@ -376,3 +385,14 @@ def test_coordinators_agree_on_which_concurrent_resend_is_the_last(rig, is_callo
         last = coordinator.store.get_outbox_message(last_id)
         resend = resend_message(coordinator.messenger, last, rig.now_s)
         assert resend.status == "pending" and resend_message(coordinator.messenger, last, rig.now_s) == resend
+
+
+def test_answer_of_a_member_that_had_only_the_broadcast_counts(rig):
+    """The roster gained it after the call-out was saved, so it has no outbox entry."""
+    members = [m for m in rig.day.messenger.context.list_other_members() if m.call_sign != "member-4"]
+    notice = Notice(NoticeKind.CALLOUT, b"muster", "Muster")
+    rig.day.messenger.start_group_notice(members, notice, rig.now_s, 3600, None)
+    rig.charlie.messenger.send_message(COMMAND_RECIPIENT, Answer(b"must", 1200), rig.now_s)
+    rig.advance_time(10)
+    (answer,) = list_answers(rig.day.messenger.context, notice.notice_id)
+    assert (answer.address, answer.arrival_delay_s) == (rig.charlie.identity.address, 1200)

@@ -1,6 +1,7 @@
 """An SOS has one state, keeps its copies until it ends, and every recipient learns of its end."""
 
 from unittest.mock import Mock
+from xml.etree.ElementTree import fromstring
 
 import pytest
 from support.command import create_command_district, exchange_logs, raise_alert
@@ -141,9 +142,7 @@ def test_tak_gets_the_end_of_an_sos(rig, end, newer_count):
         rig.call_service(rig.sender, SosService.cancel_alert, notice_id)
     else:
         rig.call_service(rig.base, SosService.close_alert, notice_id)
-    feed = CotFeed(Mock(cot="udp://127.0.0.1:1"), None, rig.base.messenger, FeedArbiter())
-    feed._is_log_forwarded = True
-    events = [encode_event().decode() for encode_event in feed._list_events().values()]
+    events = [encode_event().decode() for encode_event in create_feed(rig.base)._list_events().values()]
     assert ['type="b-a-o-can"' in event for event in events if notice_id.hex() in event] == [True]
 
 
@@ -469,3 +468,26 @@ def test_ended_sos_stays_ended_after_a_coordinator_is_revoked(revoked_index):
     simulation.restart_node(simulation.gateways[1])
     simulation.advance_time(400)
     assert list_states(night.node) == ["cancelled"]
+
+
+def create_feed(endpoint):
+    feed = CotFeed(Mock(cot="udp://127.0.0.1:1"), None, endpoint.messenger, FeedArbiter())
+    feed._is_log_forwarded = True
+    return feed
+
+
+def list_alert_events(feed):
+    """Return the type and the latitude of each event of an SOS."""
+    events = (fromstring(encode_event()) for encode_event in feed._list_events().values())
+    return [(e.get("type"), float(e.find("point").get("lat"))) for e in events if "b-a-o" in e.get("type")]
+
+
+@pytest.mark.parametrize("position", [None, Position(b"", Location(46.5, 7.5), 0)])
+def test_tak_alert_stays_at_the_newest_position_of_a_revoked_sender(rig, position):
+    notice_id = rig.call_service(rig.sender, SosService.send_alert, position)
+    rig.sender.messenger.send_message(COMMAND_RECIPIENT, Location(46.75, 7.5), rig.network.now_s)
+    rig.network.advance_time(10)
+    rig.network.revoke_member(rig.sender)
+    assert list_alert_events(create_feed(rig.base)) == [("b-a-o-tbl", pytest.approx(46.75))]
+    rig.call_service(rig.base, SosService.close_alert, notice_id)
+    assert list_alert_events(create_feed(rig.base)) == [("b-a-o-can", pytest.approx(46.75))]

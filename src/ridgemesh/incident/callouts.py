@@ -48,5 +48,5 @@ def answer_callout(
 
 
 def list_answers(context: MessagingContext, notice_id: bytes) -> list[MemberAnswer]:
-    """Return the last answer of each recipient of a call-out that this node sent or has from the log."""
+    """Return each member's last answer to a call-out that this node sent or has from the log."""
     return groups.list_last_answers(context.store, context.identity.address, notice_id)

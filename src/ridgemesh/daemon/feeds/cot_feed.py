@@ -34,7 +34,7 @@ from ridgemesh.messaging.messenger import Messenger
 from ridgemesh.messaging.model import InboxMessage, get_notice
 from ridgemesh.messaging.store.conversations import get_steady_time_s
 from ridgemesh.messaging.store.feed_ends import read_ended_uids, write_ended_uids
-from ridgemesh.messaging.store.positions import Position, list_shared_position_senders
+from ridgemesh.messaging.store.positions import Position, list_shared_position_senders, list_track
 from ridgemesh.node.config import NodeConfig, parse_tcp_address
 
 COT_REFRESH_INTERVAL_S = 60
@@ -259,7 +259,10 @@ class CotFeed:
         return [alert for alert in alerts if alert.end]
 
     def _get_fix(self, alert: SosAlert) -> Position | None:
+        """Return the newest position of a sender that the feed does not list, as after its revocation."""
         notice, author = get_notice(alert.message), self._sos.get_author(alert.message)
+        if track := list_track(self._context.store, author, limit=1):
+            return track[0]
         fixed_at_s = alert.message.written_at_s - notice.fix_age_s
         return Position(author, notice.location, fixed_at_s) if notice.location else None
 

@@ -74,13 +74,16 @@ def find_own_answer(store: MessageStore, own_address: bytes, callout: InboxMessa
 
 
 def list_last_answers(store: MessageStore, own_address: bytes, notice_id: bytes) -> list[MemberAnswer]:
-    """Return the last answer of each recipient of the call-out `notice_id`, which may include this node."""
+    """Return each member's last answer to the call-out `notice_id`, which may include this node's.
+
+    A member that was added to the roster later has no outbox entry, but gets the broadcast's repetitions.
+    """
     rows = store.execute_statement(
         "SELECT address, time_s, arrival_delay_s, max(order_key) FROM ("
         f" SELECT sender AS address, {_WRITTEN_TIME} AS time_s, arrival_delay_s, order_key"
         f" FROM inbox {_ANSWER_ROWS}1 UNION ALL"
         f" SELECT ?2, written_at_s, arrival_delay_s, order_key FROM outbox {_ANSWER_ROWS}1 AND {_IS_OWN}"
-        ") WHERE address IN (SELECT recipient FROM outbox WHERE notice_kind = 'callout' AND notice_id = ?3)"
+        ") WHERE EXISTS (SELECT 1 FROM outbox WHERE notice_kind = 'callout' AND notice_id = ?3)"
         " GROUP BY address",
         notice_id[:CALLOUT_PREFIX_BYTES],
         own_address,

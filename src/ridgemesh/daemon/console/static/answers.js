@@ -31,10 +31,6 @@ export function createAnswerChip({ is_coming: isComing, arrives_at_s: arrivesAtS
     : createChip("neutral", "Not available");
 }
 
-export function formatTally({
-  coming_count: comingCount,
-  unavailable_count: unavailableCount,
-  member_count: memberCount,
-}) {
+export function formatTally({ coming_count: comingCount, unavailable_count: unavailableCount }, memberCount) {
   return `${comingCount} coming · ${unavailableCount} not available · ${memberCount - comingCount - unavailableCount} no answer`;
 }

@@ -97,7 +97,7 @@ function createComposer(state) {
   };
 }
 
-function createSummary({ group, failedCount, isRecipient }) {
+function createSummary({ group, addedCount, failedCount, isRecipient }) {
   const resendMessage = () => postJson(`/groups/${group.notice_id}/resend`);
   return createElement(
     "div.card.stack",
@@ -109,7 +109,8 @@ function createSummary({ group, failedCount, isRecipient }) {
     createElement("p.text", {}, group.text),
     createElement("progress", { value: group.proven_count, max: group.member_count }),
     createElement("strong", {}, `Reached ${group.proven_count} of ${group.member_count}`),
-    group.is_callout && createElement("strong", { id: "tally" }, formatTally(group)),
+    group.is_callout &&
+      createElement("strong", { id: "tally" }, formatTally(group, group.member_count + addedCount)),
     group.is_callout && isRecipient && createAnswerButtons(group.notice_id),
     group.sent_by && createElement("small", {}, `Sent by ${group.sent_by}`),
     failedCount > 1 && createButton("button.primary", `Resend to all ${failedCount} failed`, resendMessage),
@@ -152,7 +153,9 @@ function createProgress(noticeId, state) {
       const { deliveries: records, answers, ...group } = await getJson(`/groups/${noticeId}`);
       const answersByAddress = new Map(answers.map((answer) => [answer.address, answer]));
       const getArrivalS = ({ answer }) => answer?.arrives_at_s ?? 0;
-      deliveries = records
+      const recipients = new Set(records.map(({ address }) => address));
+      const addedMembers = answers.filter(({ address }) => !recipients.has(address)); // They have no copy.
+      deliveries = [...records, ...addedMembers]
         .map((record) => ({
           ...record,
           answer: answersByAddress.get(record.address),
@@ -165,7 +168,8 @@ function createProgress(noticeId, state) {
         (delivery) => delivery.status === "failed" && !delivery.proven_at_s,
       ).length;
       const isRecipient = records.some(({ address }) => address === state.status.address);
-      renderList(summary, [{ group, failedCount, isRecipient }], createSummary);
+      const addedCount = addedMembers.length;
+      renderList(summary, [{ group, addedCount, failedCount, isRecipient }], createSummary);
       renderCards();
     },
   };
