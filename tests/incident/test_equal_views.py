@@ -164,10 +164,10 @@ def test_equal_logs_give_equal_views(seed):
         assert inboxes[0] == inboxes[1]
 
 
-def create_observer_of_delivered_order():
+def create_observer_of_delivered_order(expiry_s=60):
     network = create_network(1)
     author = network.endpoints[0]
-    order = author.send_message(network.endpoints[-1], "Return", expiry_s=60)
+    order = author.send_message(network.endpoints[-1], "Return", expiry_s=expiry_s)
     network.advance_time(120)
     return Observer(network, 1, 1), order, list_log_bodies(author.store)
 
@@ -186,6 +186,23 @@ def test_order_whose_proof_no_roster_verifies_does_not_stay_pending():
     observer, order, bodies = create_observer_of_delivered_order()
     observer.merge_entries(bodies)
     observer.network.advance_time(order.expires_at_s - order.created_at_s + 610)
+    assert observer.endpoint.get_message_status(order) == "failed"
+
+
+@pytest.mark.parametrize(
+    "expiry_s",
+    [
+        3600,
+        pytest.param(
+            300,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a roster may yet verify it"),
+        ),
+    ],
+)
+def test_order_with_an_unverifiable_proof_has_an_outcome_at_its_expiry(expiry_s):
+    observer, order, bodies = create_observer_of_delivered_order(expiry_s)
+    observer.merge_entries(bodies)
+    observer.network.advance_time(expiry_s - 120 + 2)
     assert observer.endpoint.get_message_status(order) == "failed"
 
 

@@ -6,6 +6,8 @@ import pytest
 from support.command import create_command_district, submit_message
 from support.membership import revoke_node
 
+from ridgemesh.messaging.store.log_rows import save_peer_round_trip
+
 EXPIRY_S = 120
 
 
@@ -105,3 +107,27 @@ def test_returning_author_waits_for_a_peer_that_has_become_slow():
     rig.simulation.apply_event("pause", node=rig.peer.name, duration_s=9)
     rig.simulation.restart_node(rig.author)
     assert rig.wait_for_outcome(rig.author) == "delivered"
+
+
+@pytest.mark.parametrize(
+    "delay_s_max",
+    [
+        34,
+        pytest.param(
+            2,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="a slow peer may have a proof"
+            ),
+        ),
+    ],
+)
+def test_coordinator_that_has_just_connected_reports_an_expiry_in_time(delay_s_max):
+    rig = OrderRig()
+    with rig.author.store.open_transaction():
+        save_peer_round_trip(rig.author.store, 10)
+    for node in rig.author, rig.peer:
+        rig.simulation.crash_node(node)
+    rig.advance_to(EXPIRY_S + 60)
+    rig.simulation.restart_node(rig.author)
+    rig.simulation.wait_until(lambda: rig.author.node.has_uplink)
+    assert rig.wait_for_outcome(rig.author, delay_s_max) == "failed"

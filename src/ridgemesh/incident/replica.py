@@ -171,9 +171,10 @@ class Replica:
     def get_outcome_delay_s(self, author: bytes, now_s: float) -> float:
         """Return how long after its expiry a message of `author` can still get a timely proof from a peer."""
         self._detect_pause(now_s)
-        if self._is_joining or self._rejoin_at_s < math.inf or self._is_reply_expected(now_s):
+        if self._is_joining or self._rejoin_at_s < math.inf:
             return math.inf
-        if self._is_first_reply_possible(now_s) and self._context.network.has_uplink:
+        has_uplink = self._context.network.has_uplink
+        if self._is_first_reply_possible(now_s) if has_uplink else self._is_reply_expected(now_s):
             return math.inf
         is_leased_to_peer = self.leases.is_leased_to_peer(lease_id := self._get_lease_id(author), now_s)
         if self._fetcher.is_idle and not (is_leased_to_peer or self.commits.online_peers):

@@ -29,7 +29,7 @@ from ridgemesh.messaging.model import EventKind, MessageEvent, OutboxMessage
 from ridgemesh.messaging.network import POLL_INTERVAL_S
 
 _REPLAY_INTERVAL_S = 0.2  # Between two batches, so that the node stays responsive.
-_ROSTER_TIMEOUT_S = 600.0  # After this time past the expiry, a proof that no roster verifies is disregarded.
+_ROSTER_TIMEOUT_S = 600.0  # A proof that no roster has verified in this time is disregarded.
 
 
 class OutboxArbiter(NamedTuple):
@@ -68,7 +68,7 @@ class SharedOutbox:
         self._clock_offsets_s: dict[bytes, dict[float, float]] = {}  # By author and creation time.
         self._leases: dict[bytes, bool | None] = {}  # By author: whether this node sends, or None if unknown.
         self._handover_s = -math.inf  # A peer may have sent the own messages that were submitted until then.
-        self._roster_deadlines_s: dict[bytes, float] = {}  # Of expired messages with an unverifiable proof.
+        self._roster_deadlines_s: dict[bytes, float] = {}  # Of messages with an unverifiable proof.
         outbox.is_failure_deferred = self._is_failure_deferred
         self._synchronize_messages(now_s)
         for message in outbox.list_shared_messages():
@@ -108,6 +108,10 @@ class SharedOutbox:
             elif has_log_changed:
                 self._reset_leases()
             self._correct_lifetimes(now_s)
+            self._roster_deadlines_s = {
+                message_id: self._roster_deadlines_s.get(message_id, now_s + _ROSTER_TIMEOUT_S)
+                for message_id in self._log.unverifiable_ids
+            }
             leases: dict[bytes, bool | None] = {a: self._acquire_lease(a, now_s) for a in self._leases}
             if leases != self._leases:
                 self._assign_senders(leases, now_s)
@@ -214,9 +218,7 @@ class SharedOutbox:
             del proofs[message_id]
 
     def _is_roster_awaited(self, message_id: bytes, now_s: float) -> bool:
-        if message_id not in self._log.unverifiable_ids:
-            return False
-        return now_s < self._roster_deadlines_s.setdefault(message_id, now_s + _ROSTER_TIMEOUT_S)
+        return now_s < self._roster_deadlines_s.get(message_id, now_s)
 
     def _fail_standby_messages(self, author: bytes, now_s: float) -> None:
         context, outbox = self._context, self._outbox
