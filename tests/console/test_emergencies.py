@@ -118,3 +118,41 @@ def test_sos_does_not_show_an_old_fix_as_newer(
     notice = Notice(NoticeKind.SOS, location=Location(46.55832, 7.83521), fix_age_s=fix_age_s)
     add_inbox_messages(tmp_path / "Base", [("Team 1", time.time(), notice)], clock_error_s)
     assert expected_text in open_console(client).locator(".alarm").inner_text()
+
+
+@pytest.mark.parametrize("change", ["older alert arrives", "peer acknowledges"])
+def test_click_does_not_acknowledge_an_sos_that_has_just_taken_the_position_of_another(
+    start_node, open_console, tmp_path, change
+):
+    _, client = start_node("Base")
+    add_inbox_messages(
+        tmp_path / "Base",
+        [(name, time.time(), Notice(NoticeKind.SOS, name.encode()[:6])) for name in ("Team 1", "Air Desk")],
+    )
+    newer, older = client.list_sos_alerts()
+    before, after = (
+        ([newer], [newer, older]) if change == "older alert arrives" else ([newer, older], [newer])
+    )
+    page = open_console(client)
+    script = """async ([before, after]) => {
+      const { renderBanners } = await import("/static/banners.js");
+      const button = () => document.querySelector(".alarm > button");
+      for (const alerts of [[], before, after]) renderBanners({ alerts });
+      button().click();
+      return button().disabled;
+    }"""
+    expect(page.locator(".alarm")).to_have_count(2)
+    assert page.evaluate(script, [before, after]) is False
+    page.wait_for_timeout(1000)
+    assert [alert["state"] for alert in client.list_sos_alerts()] == ["open", "open"]
+
+
+def test_reply_to_an_sos_for_this_coordinator_opens_the_private_conversation(
+    start_node, open_console, tmp_path
+):
+    _, client = start_node("Base")
+    add_inbox_messages(tmp_path / "Base", [("Team 1", time.time(), Notice(NoticeKind.SOS, text="Rockfall"))])
+    page = open_console(client)
+    page.locator(".alarm").get_by_role("link", name="Reply").click()
+    expect(page.locator(".message")).to_contain_text("Rockfall", timeout=10_000)
+    expect(page.get_by_text("Private: the other coordinators do not see this.")).to_be_visible()

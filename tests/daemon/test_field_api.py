@@ -128,3 +128,13 @@ def test_cot_feed_carries_a_marker_and_no_position(tmp_path):
     assert (event.get("type"), event.find("point").get("lon")) == ("b-m-p-s-m", "4.000000")
     assert event.find("detail/contact").get("callsign") == "Clue (Team 1)"
     assert event.findtext("detail/remarks").startswith("Glove")
+
+
+def test_removed_marker_cannot_be_resent(directories):
+    client = NodeClient(directories["Base"])
+    request = {"to": "Team 1", "kind": "hazard", "location": SUMMIT, "text": "Withdrawn", "expiry_s": 1}
+    message = client.wait_for_outcome(client.send_marker(request))
+    (marker,) = (marker for marker in client.list_markers() if marker["text"] == "Withdrawn")
+    invoke_command(directories["Base"], "marker", "remove", marker["marker_id"])
+    status, body = send_request(directories["Base"], "POST", f"/outbox/{message['message_id']}/resend", {})
+    assert (message["status"], status) == ("failed", 400) and "was removed" in body["error"]

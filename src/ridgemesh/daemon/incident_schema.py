@@ -107,6 +107,7 @@ class AcknowledgementRecord(PeerRecord):
 class SosRecord(PeerRecord):
     notice_id: str
     is_own: bool
+    is_private: bool
     state: str
     text: str
     location: dict[str, float] | None

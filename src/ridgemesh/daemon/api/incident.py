@@ -343,6 +343,7 @@ class IncidentApi:
             **self._format_peer(sender),
             "notice_id": notice.notice_id.hex(),
             "is_own": isinstance(alert.message, OutboxMessage),
+            "is_private": not alert.message.is_shared and self._mailbox.has_private_conversation(sender),
             "state": alert.state,
             "text": notice.text,
             "location": format_location(notice.location) if notice.location else None,

@@ -1,6 +1,7 @@
 // What the banners and the SOS view show of an SOS.
 
 import { postJson } from "./api.js";
+import { getConversationKey } from "./conversations.js";
 import { formatCoordinates } from "./coordinates.js";
 import { createAge, createButton, createElement } from "./dom.js";
 import { formatName, getAgeS } from "./format.js";
@@ -45,7 +46,7 @@ export function createAlertActions(alert) {
   return [
     alert.state === "open" && createButton("button", "Acknowledge", acknowledgeAlert),
     alert.location && createElement("a.button", { href: `#map/${alert.address}` }, "Map"),
-    createElement("a.button", { href: `#messages/${alert.address}` }, "Reply"),
+    createElement("a.button", { href: `#messages/${getConversationKey(alert)}` }, "Reply"),
   ];
 }
 
