@@ -136,5 +136,5 @@ def test_removed_marker_cannot_be_resent(directories):
     message = client.wait_for_outcome(client.send_marker(request))
     (marker,) = (marker for marker in client.list_markers() if marker["text"] == "Withdrawn")
     invoke_command(directories["Base"], "marker", "remove", marker["marker_id"])
-    status, body = send_request(directories["Base"], "POST", f"/outbox/{message['message_id']}/resend", {})
+    status, body = send_request(directories["Base"], "POST", f"/outbox/{message['message_id']}/resend", "{}")
     assert (message["status"], status) == ("failed", 400) and "was removed" in body["error"]

@@ -179,7 +179,7 @@ class CotFeed:
         for alert in alerts + missed_alerts:
             # A sender that was revoked with its radio still needs help, and its alert an end.
             if author := self._context.roster.find_record(self._sos.get_author(alert.message)):
-                fix = positions[author.address][1] if author.address in positions else self._get_fix(alert)
+                fix = positions[author.address][1] if author.address in positions else self._find_fix(alert)
                 notice = get_notice(alert.message)
                 state = author, fix, notice.notice_id, notice.text, alert.end is not None
                 is_shared = alert.message.is_shared and author.role is Role.HANDHELD
@@ -258,11 +258,13 @@ class CotFeed:
                 alerts.append(self._sos.get_alert(notice_id))
         return [alert for alert in alerts if alert.end]
 
-    def _get_fix(self, alert: SosAlert) -> Position | None:
+    def _find_fix(self, alert: SosAlert) -> Position | None:
         """Return the newest position of a sender that the feed does not list, as after its revocation."""
+        track = list_track(self._context.store, self._sos.get_author(alert.message), limit=1)
+        return track[0] if track else self._get_fix(alert)
+
+    def _get_fix(self, alert: SosAlert) -> Position | None:
         notice, author = get_notice(alert.message), self._sos.get_author(alert.message)
-        if track := list_track(self._context.store, author, limit=1):
-            return track[0]
         fixed_at_s = alert.message.written_at_s - notice.fix_age_s
         return Position(author, notice.location, fixed_at_s) if notice.location else None
 
