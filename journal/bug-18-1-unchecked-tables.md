@@ -19,4 +19,17 @@ At first, only incidents were verified at each read. The API now also verifies t
 
 **Test.** `tests/messaging/store/test_table_damage.py`.
 
-**Cost.** Up to 7 bytes a row, and two checksums for each update of a summary. The migration rewrites every row from before schema 6. Its time was not measured.
+**Cost.** Up to 7 bytes a row, and two checksums for each update of a summary. The migration rewrites every row from before schema 6.
+The API's check of 600 contacts takes 2 ms.
+
+The migration was measured with real processes on the store of `benchmarks/large_store.py`, 500,000 messages and about 150 MiB, as 0.2.0 and 0.3.0 write it. The machine was loaded by other work, and each range is of three runs.
+
+| From | Start until the API answers, with the check of every row | Bytes written | Largest write-ahead log | File afterwards |
+| --- | --- | --- | --- | --- |
+| schema 6 | 13.2 to 19.0 s | 0.2 MiB | 0.1 MiB | unchanged at 152 MiB |
+| schema 5 | 14.6 to 21.3 s | 315 MiB | 108 MiB | 159 instead of 149 MiB |
+
+The node was killed five times for each schema, between the first write to the log and the end of the start. From schema 5, three of those kills were inside the transaction, and left schema 5. All others left schema 7.
+Each time, the next start succeeded without a recovery, and the ids, parties, texts and states of all messages were unchanged. From schema 6, the transaction was too short to hit.
+
+Saving a received text in that store writes 37.2 KiB instead of 37.1. It took 0.34 to 0.49 ms of CPU time, against 0.43 to 0.57 ms with 0.3.0, in three alternating runs, so the difference is below the noise.

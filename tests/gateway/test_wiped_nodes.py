@@ -1,8 +1,11 @@
 """Nodes that have lost their state return to a hub that still has their paths."""
 
 import pytest
+from support.gateway_rig import create_attached_rig
 from support.simulation import create_chain, create_simulation
 
+from ridgemesh.backbone.announce import create_announce
+from ridgemesh.core import payloads
 from ridgemesh.messaging.model import MessageStatus
 from ridgemesh.messaging.store.database import open_database
 
@@ -34,3 +37,14 @@ def test_wiped_handheld_takes_its_path_from_a_gateway_that_forgot_it(
     message_id = outsider.send_text(handheld.address, "Road is open")
     simulation.wait_until(lambda: outsider.get_status(message_id) is MessageStatus.RECEIVED, timeout_s=60)
     simulation.assert_promises_kept()
+
+
+@pytest.mark.parametrize(
+    ("app_data_bytes", "expected_type"), [(0, payloads.PathAnnounce), (500, payloads.PathResponse)]
+)
+def test_handheld_gets_its_own_announce_only_if_that_fits_the_radio(app_data_bytes, expected_type):
+    rig, gateway, handheld = create_attached_rig(gateway_count=1)
+    identity = rig.identities[handheld]
+    gateway.deliver_payload(handheld, payloads.SenderLookup(identity.address))
+    (packet,) = gateway.inject_packet(create_announce(identity, 1, bytes(app_data_bytes)).to_packet())
+    assert type(payloads.parse_payload(packet)) is expected_type

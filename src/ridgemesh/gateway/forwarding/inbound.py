@@ -109,12 +109,12 @@ class InboundForwarder:
         announce = parse_announce(packet)
         if announce.address != compute_address(announce.public_key):
             return Verdict.UNSOLICITED  # A handheld can use only an LXMF address, and would ask again.
-        has_attributes = (announce.ratchet or announce.app_data) and len(packet.body) <= PAYLOAD_BYTES_MAX
         member = self._channel.roster.find_member(announce.address)
+        # A handheld looks up its own announce for the emission time.
+        has_attributes = announce.ratchet or announce.app_data or (member and member.role is Role.HANDHELD)
         response = (
             create_path_announce(packet)
-            # A handheld looks up its own announce for the emission time.
-            if has_attributes or (member and member.role is Role.HANDHELD)
+            if has_attributes and len(packet.body) <= PAYLOAD_BYTES_MAX
             else payloads.PathResponse(announce.public_key)
         )
         verdict = Verdict.RADIO_UNAVAILABLE
