@@ -67,3 +67,18 @@ def test_outsider_s_proof_overtakes_the_backlog_of_its_retries():
     message_id = handheld.send_text(outsider.address, "Segment 3 clear")
     simulation.wait_until(lambda: "Segment 3 clear" in outsider.list_inbox_contents(), timeout_s=300)
     simulation.wait_until(lambda: is_proven(handheld, message_id), timeout_s=60)  # The backlog takes 120 s.
+
+
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_admitted_long_replies_survive_lost_fragments_in_a_backlog(seed):
+    simulation = create_simulation(seed, outsider_count=1, relay_count=1, loss=0.1)
+    handheld, outsider = simulation.handhelds[0], simulation.outsiders[0]
+    assert_delivered(simulation, handheld, outsider)
+    messenger = outsider.node.messenger
+    messenger._outbox._start_attempt = lambda flow, now_s: False  # Each reply is sent once, below.
+    for index in range(7):
+        message_id = outsider.send_text(handheld.address, str(index) * 240)
+        ((_, transfer),) = messenger._outbox.find_transfers((message_id,))
+        for packet in transfer.create_attempt(outsider.host.now_s):
+            outsider.node.send_packet(packet, outsider.host.now_s)
+    simulation.wait_until(lambda: len(handheld.list_inbox_contents()) == 7, timeout_s=900)

@@ -4,7 +4,7 @@ import math
 
 from ridgemesh.core.radio_packet import PacketKind
 from ridgemesh.radio.context import RadioContext
-from ridgemesh.radio.fragments import is_link_fragment, is_lookup_part
+from ridgemesh.radio.fragments import is_link_fragment, is_lookup_part, is_outsider_content
 from ridgemesh.radio.link.layer import LinkLayer, needs_ack, rank_entry
 from ridgemesh.radio.link.queue import QueueEntry, compute_age_s
 from ridgemesh.radio.wire.frame import encode_hop
@@ -40,6 +40,7 @@ def _rank_with_age(
 
     A flood's backlog is that old, so link packets precede them too, in their order of arrival.
     So does the first transmission of an outsider's proof or a path response, for which an outbox waits.
+    The retry of an outsider's fragment keeps its turn, or later fragments evict the rest from reassembly.
     Starved probes follow all other old packets, because there can be one for each handheld.
     """
     age_max_s = _OVERDUE_AGE_S * context.time_scale
@@ -54,7 +55,10 @@ def _rank_with_age(
     )
     if is_awaited and entry.is_unsent_downward:
         return min(rank_entry(entry), 1), -math.inf
-    if entry.is_unsent_downward and (age_s := compute_age_s(entry.queued_stamp, now_s)) > age_max_s:
+    is_aging = entry.is_unsent_downward or (
+        is_downward_fragment and is_outsider_content(link.queue.read_packet(entry))
+    )
+    if is_aging and (age_s := compute_age_s(entry.queued_stamp, now_s)) > age_max_s:
         is_last = entry.payload_bytes <= PROBE_BYTES_MAX and _is_starved(context, entry, now_s)
         return min(rank_entry(entry), 1), -age_max_s if is_last else -age_s
     return rank_entry(entry), 0.0
