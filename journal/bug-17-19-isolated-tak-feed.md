@@ -12,3 +12,7 @@
   Freezing the events' `time` was rejected: a receiver that orders by it could let a live alert become stale.
 - **Test.** The tests with `without_a_hub` or `isolation` in `tests/daemon/test_feed_failures.py`, and an expected failure for the open part.
 - **Cost.** The feed parses the server's stream, and keeps up to 16,384 events and as many ends.
+
+## A further attempt
+
+A model looked again for a rule for the feed without input, and found none. Stopping the repetitions after some time would let a live alert go stale, which is the worse error. Reading TAK's multicast group would give some UDP feeds an input, but it is a new listener, and does not help a unicast target. Once the hub returns, the feed now cancels each alert that it has raised, however old the end is (bug 19.90).

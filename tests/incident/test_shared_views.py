@@ -15,6 +15,7 @@ from ridgemesh.incident.assignments import encode_members, list_teammates, read_
 from ridgemesh.incident.callouts import answer_callout, list_answers
 from ridgemesh.incident.groups import GroupService
 from ridgemesh.incident.markers import list_markers, remove_marker
+from ridgemesh.incident.replica import Replica
 from ridgemesh.incident.team_changes import TEAM_EXPIRY_S, TeamService, get_assignment_status
 from ridgemesh.incident.timeline import Timeline
 from ridgemesh.messaging.model import (
@@ -269,15 +270,16 @@ def test_timeline_has_one_event_for_a_resent_callout_and_for_each_answer(rig):
     [
         ("Subject found", 5),
         (Location(46.5, 7.5), 5),
+        ("Subject found", 0.5),
         pytest.param(
-            "Subject found",
+            Location(46.5, 7.5),
             0.5,
             marks=pytest.mark.xfail(
                 strict=True, raises=AssertionError, reason="a difference of up to 1 s gets no log entry"
             ),
         ),
     ],
-    ids=["text", "position", "subsecond"],
+    ids=["text", "position", "subsecond", "position_within_a_second"],
 )
 def test_coordinators_agree_on_the_time_of_a_reception(rig, content, clock_error_s):
     rig.night.clock_error_s = clock_error_s
@@ -285,6 +287,31 @@ def test_coordinators_agree_on_the_time_of_a_reception(rig, content, clock_error
     rig.advance_time(10)
     exchange_logs(rig.day, rig.night)
     assert list_timeline_rows(rig.night) == list_timeline_rows(rig.day)
+
+
+@pytest.mark.parametrize("coordinator_count", [2, 5])
+def test_coordinators_with_nearly_equal_clocks_have_equal_reception_times(coordinator_count):
+    simulation = create_command_district(coordinator_count)
+    for index, node in enumerate(simulation.coordinators):
+        node.host.utc_error_s = 0.15 * index
+    for index in range(10):
+        message_id = submit_message(simulation.handhelds[0], COMMAND_RECIPIENT, f"Text {index}")
+        simulation.advance_time(30)
+        messages = [find_logged_reception(node.store, message_id) for node in simulation.coordinators]
+        assert len({message.received_at_s for message in messages}) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="logs with equal digests exchange no entry")
+def test_coordinators_that_logged_only_the_same_message_in_a_partition_agree_on_its_time():
+    simulation = create_command_district()
+    day, night = simulation.coordinators
+    night.host.utc_error_s -= 300
+    with patch.object(Replica, "receive_datagram"):
+        message_id = submit_message(simulation.handhelds[0], COMMAND_RECIPIENT, "Subject found")
+        simulation.advance_time(60)
+    simulation.advance_time(300)
+    day_s, night_s = (find_logged_reception(node.store, message_id).received_at_s for node in (day, night))
+    assert day_s == night_s
 
 
 def test_coordinators_agree_on_the_reception_times_of_texts_of_any_length():

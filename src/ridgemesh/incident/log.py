@@ -63,6 +63,7 @@ _CONTACT_INTERVAL_S = 60  # The incident log gets at most one contact of a membe
 _CONTACT_RESOLUTION_S = 5  # Coordinators that hear the same packet then mostly log the same entry.
 _COMPARED_BYTES_MAX = 200  # A commit request may omit a longer message, and with it its reception time.
 _RECEPTION_TOLERANCE_S = 1.0  # Without it, each message would cost an entry for each coordinator.
+_EXACT_COORDINATOR_COUNT_MAX = 20  # With more, the tolerance also applies to other messages than positions.
 
 _Message = InboxMessage | OutboxMessage
 
@@ -294,12 +295,20 @@ class IncidentLog:
         if not isinstance(own_entry, MessageEntry):
             return
         times_s = entry.saved_at_s, own_entry.saved_at_s
-        if max(times_s) - min(times_s) <= _RECEPTION_TOLERANCE_S:
+        if times_s[0] == times_s[1]:
             return
         record = parse_message_record(own_entry.plaintext)
+        if max(times_s) - min(times_s) <= self._get_reception_tolerance_s(record):
+            return
         reception = ReceptionEntry(entry.copies[0][0], _select_nearest_time_s(times_s, record.created_at_s))
         if self.append_entry(reception):
             self._apply_reception(reception)
+
+    def _get_reception_tolerance_s(self, record: MessageRecord) -> float:
+        """Routine positions are most of the log, so an entry for each would double it."""
+        coordinator_count = len(self._roster.list_short_addresses(Role.COORDINATOR)) if self._roster else 0
+        is_routine = is_position_report(record) and not record.is_emergency
+        return _RECEPTION_TOLERANCE_S if is_routine or coordinator_count > _EXACT_COORDINATOR_COUNT_MAX else 0
 
     def _apply_reception(self, entry: ReceptionEntry) -> None:
         if message := log_rows.find_logged_reception(self._store, entry.message_id):
