@@ -10,14 +10,16 @@ from random import Random
 from unittest.mock import Mock, patch
 
 import pytest
-from support.command import create_command_district, set_disk_failing, submit_message
+from support.command import create_command_district, raise_alert, set_disk_failing, submit_message
 from support.coordinators import provision_coordinators, wait_for_equal_logs
+from support.simulation import call_node
 
 from ridgemesh.daemon.api import replication
 from ridgemesh.daemon.api.http_server import HttpServer
 from ridgemesh.daemon.client import NodeClient
 from ridgemesh.incident.commits import CommitTracker
 from ridgemesh.incident.messages import CommitFragment
+from ridgemesh.incident.sos import SosService
 from ridgemesh.messaging.model import COMMAND_RECIPIENT
 
 LONG_TEXT = Random(1).randbytes(500).hex()
@@ -260,3 +262,16 @@ def test_lone_coordinator_whose_uplink_keeps_reconnecting_confirms_an_order():
         simulation.advance_time(20)
         simulation.apply_event("uplink_outage", node=base.name, duration_s=1)
     simulation.wait_until(lambda: not base.node.replica.commits.list_pending_keys(), 15)
+
+
+def test_lone_coordinator_sends_an_order_and_an_acknowledgement_while_it_waits_for_a_peer():
+    simulation = create_command_district()
+    (base, peer), handheld = simulation.coordinators, simulation.handhelds[0]
+    notice_id = raise_alert(simulation, handheld)
+    for node in base, peer:
+        simulation.crash_node(node)
+    simulation.restart_node(base)
+    call_node(base, SosService(base.node.messenger).acknowledge_alert, notice_id)
+    submit_message(base, handheld.address, "Stay there")
+    simulation.wait_until(lambda: len(handheld.list_inbox_contents()) == 2, 15)
+    assert base.node.replica.commits.list_pending_keys()
