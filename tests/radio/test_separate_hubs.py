@@ -2,9 +2,10 @@
 
 from functools import partial
 from random import Random
+from unittest.mock import patch
 
 import pytest
-from support.simulation import create_chain, create_simulation
+from support.simulation import call_node, create_chain, create_simulation
 from support.traffic import (
     assert_delivered,
     assert_two_way_contact,
@@ -148,6 +149,20 @@ def test_reconnected_gateway_stays_in_the_other_tree(seed=1):
     wait_until_online(simulation, gateway)
     simulation.advance_time(10)
     assert_order_and_reply_arrive(simulation, 30)
+
+
+def test_reconnected_gateway_keeps_a_queued_sos_for_its_parent():
+    simulation, _ = start_joined_gateway(1, [])
+    (handheld,), gateway = simulation.handhelds, simulation.gateways[0]
+    radio = gateway.node.radio
+    simulation.advance_time(200)
+    call_node(gateway, radio.set_uplink_available, False)
+    message_id = handheld.send_text(simulation.coordinators[0].address, "Avalanche", priority="emergency")
+    with patch.object(simulation.gateways[1].node.radio, "receive_frame"):  # The first attempt is lost.
+        simulation.wait_until(lambda: radio.queued_bytes, 10)
+        simulation.advance_time(1.5)
+    call_node(gateway, radio.set_uplink_available, True)
+    simulation.wait_until(partial(is_proven, handheld, message_id), 12)
 
 
 def test_restarted_gateway_that_reaches_a_coordinator_is_a_root_at_once():

@@ -262,7 +262,7 @@ class RadioNetwork:
 
     def set_uplink_available(self, is_available: bool, now_s: float) -> None:
         self._get_relay_router().set_uplink_available(is_available, now_s)
-        if is_available:
+        if self._get_relay_router().has_own_uplink:
             self._forwarder.deliver_waiting_packets(now_s)
         self._follow_parent(now_s)
 
