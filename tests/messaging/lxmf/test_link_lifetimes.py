@@ -136,3 +136,16 @@ def test_stranger_s_message_creates_no_whitelist_entry(simulation):
     send_text(simulation.handhelds[0], simulation.outsiders[1], "When?")
     simulation.wait_until(lambda: "When?" in simulation.outsiders[1].list_inbox_contents())
     assert simulation.gateways[0].node.boundary._outbound.refused_count == 0
+
+
+def test_finished_links_make_room_for_the_next_direct_reply():
+    options = {"radio": {"bitrate_bps": 9600}, "backbone": {"announces_per_s": 0.1}}
+    simulation = create_simulation(handheld_count=28, outsider_count=1, **options)
+    (outsider,) = simulation.outsiders
+    for handheld in simulation.handhelds:
+        assert_delivered(simulation, handheld, outsider)
+    for handheld in simulation.handhelds:
+        send_text(outsider, handheld, "Road is open", is_direct=True)
+        simulation.advance_time(10)
+    simulation.advance_time(20)
+    assert all(handheld.list_inbox_contents() == ["Road is open"] for handheld in simulation.handhelds)

@@ -35,6 +35,7 @@ SENDER_LOOKUP_TICKS = 2  # At least 301 s, and the handheld's retry is an ordina
 _PATH_REQUESTER_COUNT_MAX = 4
 # At least 900 s. By then a handheld has sent on an accepted link, which renews it, or has discarded it.
 _ACCEPTED_LINK_TICKS = 4
+_CLOSE_REQUEST_COUNT = 2  # For each accepted link, so that a crowded table empties.
 _RECENT_REPLY_TICKS = REPLY_LIFETIME_TICKS - 1  # The sender of an older packet has retried by itself.
 
 
@@ -218,7 +219,10 @@ class OutboundForwarder:
         return entry
 
     def _forward_packet(self, packet: Packet, handheld: Member, entry: LocalEntry, now_s: float) -> bool:
-        mentions = self._list_mentions(packet, self._parse_payload(packet))
+        payload = self._parse_payload(packet)
+        if isinstance(payload, payloads.LinkAccept):
+            self._request_link_closes(now_s)
+        mentions = self._list_mentions(packet, payload)
         is_contact = packet.kind in (PacketKind.OUTSIDER_DATA, PacketKind.LINK) and any(
             kind == EntryKind.REMOTE or (isinstance(reply, ReplyEntry) and reply.is_initiator)
             for kind, _, reply in mentions
@@ -236,6 +240,16 @@ class OutboundForwarder:
         ):
             return self.hold_queue.append_packet(packet, self._replicator.sequence, now_s)
         return self._send_packet(packet, now_s)
+
+    def _request_link_closes(self, now_s: float) -> None:
+        """Ask for room before a link is refused. Only its handheld can close one so that the client knows.
+
+        A link may be in use, or its handheld off, so the choice is random.
+        """
+        links = self._whitelist.list_crowded_links()
+        for link_id, entry in self._random.sample(links, min(len(links), _CLOSE_REQUEST_COUNT)):
+            request = payloads.Refusal(payloads.RefusalReason.TABLE_FULL, 0, link_id[: payloads.PREFIX_BYTES])
+            self._router.send_to_handheld(payloads.create_inbound_packet(entry.handheld, request), now_s)
 
     def _parse_payload(self, packet: Packet) -> payloads.Payload | None:
         """Return the payload, or None for a member's message or proof."""

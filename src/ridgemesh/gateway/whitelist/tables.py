@@ -40,6 +40,7 @@ _EMERGENCY_QUOTA_LIMIT = 63
 _QUOTA_REFILL_PER_TICK = 16
 # Any backbone host can have a handheld accept links, so these get only a share of the link table.
 _ACCEPTED_LINK_SHARE = 3 / 4
+_CROWDED_LINK_SHARE = 0.5
 _HANDHELD_ACCEPTED_LINK_SHARE = 1 / 4
 # At 1.4 times the default capacity the journal's own buckets are half full. More would risk an overflow.
 _CAPACITY_PERCENT_MAX = 140
@@ -157,6 +158,12 @@ class Whitelist:
             or owners.count(handheld) >= capacity * _HANDHELD_ACCEPTED_LINK_SHARE
         ):
             raise MentionRefusedError(RefusalReason.TABLE_FULL, TICK_S, link_id)
+
+    def list_crowded_links(self) -> list[tuple[bytes, ReplyEntry]]:
+        """Return the accepted links if they approach their limit, and otherwise nothing."""
+        capacity = self.tables[EntryKind.LINK].capacity - _EMERGENCY_RESERVES[EntryKind.LINK]
+        links = [link for link in self.iterate_replies(EntryKind.LINK) if not link[1].is_initiator]
+        return links if len(links) >= capacity * _CROWDED_LINK_SHARE else []
 
     def list_records(self, bucket: int) -> list[Record]:
         """Return the records of all tables whose key starts with the byte `bucket`."""

@@ -7,6 +7,7 @@ from copy import copy
 from itertools import takewhile
 
 from ridgemesh.backbone.link import (
+    STALE_TIMEOUT_S,
     Link,
     LinkEvent,
     LinkPlaintext,
@@ -28,6 +29,7 @@ from ridgemesh.radio.translation import create_link_packet, create_link_payload
 # to fetch the sender's key and commit the message, so the link proof is delayed.
 _ACCEPT_DELAY_S = 1.0
 _SETUP_TIMEOUT_S = 180.0
+_IDLE_TIME_S = 30.0  # By then, the proof of the last message has left.
 _RADIO_ACCEPTED_COUNT_MAX = 7  # A gateway holds 8 for a handheld, and a close can be overtaken.
 
 
@@ -79,6 +81,13 @@ class LinkTable:
         elif link.state is LinkState.ACTIVE:
             self._retain_link(copy(link))
         link.close()
+
+    def close_idle_link(self, prefix: bytes, now_s: float) -> None:
+        """Close the accepted link with `prefix` if it has carried a message, and nothing lately."""
+        link = self._links.get(prefix)
+        if link and prefix in self._senders and now_s - (link.get_timer() - STALE_TIMEOUT_S) >= _IDLE_TIME_S:
+            self.close_link(link)
+            self.flush_packets(now_s)
 
     def record_sender(self, link: Link, sender: bytes) -> bool:
         """Close the earlier links of `sender`, which has replaced them. Return whether `link` is new."""

@@ -123,6 +123,7 @@ class LxmfEndpoint:
             case payloads.Refusal(_, retry_after_s, prefix):
                 self._outbox.handle_refusal(prefix, retry_after_s, now_s)
                 self.keys.handle_refusal(prefix, retry_after_s, now_s)
+                self._links.close_idle_link(prefix, now_s)
 
     def handle_route_change(self, now_s: float) -> None:
         self._reply_links.handle_route_change(now_s)

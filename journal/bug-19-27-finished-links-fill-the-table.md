@@ -1,0 +1,16 @@
+# A gateway refused the 25th direct reply within 12 minutes
+
+**Found by.** The tester of the core, a model, on real processes.
+
+**Symptom.** A stock client answered 25 handhelds of one gateway by direct delivery. The last reply never arrived, although the channel was idle.
+
+**Cause.** A gateway holds 24 accepted links, and a handheld kept each until it was stale, 720 s after its message.
+
+**Fix.** From 16 accepted links on, the gateway asks for two random ones to be closed with each new one. The handheld closes a link that has carried a message and has been idle for 30 s, so its client opens a new one for its next reply.
+Evicting the entry would leave that client writing into a dead link. Closing every link early would cost each slow conversation a handshake for each reply.
+
+**Still open.** More than 24 links that are all in use, or whose handhelds have since restarted or been switched off, still refuse the next. That table is part of the 64 KB of P3.
+
+**Test.** `test_finished_links_make_room_for_the_next_direct_reply` in `tests/messaging/lxmf/test_link_lifetimes.py`, simulated. It fails without the fix. `test_links_of_handhelds_that_are_off_make_room_too` is an expected failure.
+
+**Cost.** At a crowded gateway, two packets of 8 bytes for each accepted link, and a new handshake for the next reply on a closed one. Handhelds of earlier releases ignore the request.
