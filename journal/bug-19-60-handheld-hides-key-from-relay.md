@@ -7,5 +7,5 @@
 - **Cost.** None.
 - **Test.** `test_relay_takes_a_revocation_from_its_parent_beside_a_stronger_handheld`. The three simulated runs now take 20 to 160 s. An attempt on real processes did not reproduce this order of events with 0.4.0.
 
-The rest of those records showed overload, and no further fault. Sixteen updates for eight new members took over ten minutes to cross a loaded relay, but the key and the revocation overtook them.
+The rest of those records showed overload. Sixteen updates for eight new members took over ten minutes to cross a loaded relay, but the key and the revocation overtook them.
 Every handheld that still lacked the key was revoked, or was behind that one relay and had bug 19.61 or was not yet in the relay's roster.

@@ -14,6 +14,6 @@
 | 10, plain TNC | 31 of 31 | 24, 24, 235 |
 
 With seed 3, the gateway of the relay that took 356 s was wiped, cut off and restored until 317 s. The slowest relay was congested, and the two handhelds without the key were in its cell.
-With seed 4, the slowest relay had no fault of its own, and was little congested. The cause of its 365 s was not found.
+With seed 4, the slowest relay had no fault of its own, and was little congested. [Bug 19.64](bug-19-64-lost-early-requests.md) is the likely cause of its 365 s.
 
-**Fix.** None. The guide's "about 5 minutes" for relays was exceeded in two runs, with overload and faults.
+**Fix.** That of bug 19.64, after these runs. The guide's "about 5 minutes" for relays was exceeded in two runs, with overload and faults.

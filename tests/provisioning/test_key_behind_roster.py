@@ -1,11 +1,13 @@
-"""A revocation beside a handheld whose roster is newer than its relay's, and which lacks the key."""
+"""A revocation that follows many additions, while neighbors have different parts of them."""
 
 import pytest
+from support.busy_district import create_links, run_traffic
 from support.membership import create_addition, create_district, revoke_node
 from support.simulation import create_chain
 
 from ridgemesh.crypto.roster import Role
 from ridgemesh.crypto.roster_changes import get_update
+from ridgemesh.node.updates.messages import UpdateType
 from ridgemesh.testbed.sim.authority import publish_changes
 
 
@@ -50,3 +52,38 @@ def test_relay_grants_no_key_to_a_revoked_handheld_with_a_newer_roster():
         address = node.host.membership.short_address
         response = relay.node.updater.create_response(address, request, 74, relay.host.now_s)
         assert (response is None) == (node is lost)
+
+
+@pytest.mark.parametrize("name", ["relay0", "handheld0"])
+def test_key_overtakes_the_additions_after_eight_lost_early_grants(name):
+    simulation = create_district(links=create_chain(name, "gateway0", "handheld1"))
+    node, (gateway,), (base,) = simulation.nodes[name], simulation.gateways, simulation.coordinators
+    updater, lost_grants = gateway.node.updater, []
+    create_response = updater.create_response
+
+    def lose_early_grants(*arguments):
+        response = create_response(*arguments)
+        if response and response.message_type == UpdateType.EARLY_KEY_GRANT and len(lost_grants) < 8:
+            lost_grants.append(response)
+            return None
+        return response
+
+    updater.create_response = lose_early_grants
+    additions = (create_addition(Role.HANDHELD, f"new {index}") for index in range(120))
+    publish_changes(simulation.district, base.host, *additions)
+    revoke_node(simulation, simulation.nodes["handheld1"])
+    simulation.wait_until(lambda: node.host.membership.key_epoch == 1, 400)
+    assert len(lost_grants) == 8
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="requests and grants collide on every hop")
+def test_revocation_crosses_a_busy_chain_of_relays_in_five_minutes():
+    links = create_links([4, 6, 6, 4], ["gateway0", "relay0", "relay1", "relay2"], loss=0.05)
+    for seed in range(20):
+        simulation = create_district(seed, links=links, startup_s=300, modem="plain")
+        additions = (create_addition(Role.HANDHELD, f"new {index}") for index in range(16))
+        publish_changes(simulation.district, simulation.coordinators[0].host, *additions)
+        run_traffic(simulation, 120, 600)
+        revoke_node(simulation, simulation.handhelds[0])
+        run_traffic(simulation, 300, 600)
+        assert all(relay.host.membership.key_epoch for relay in simulation.relays)

@@ -388,8 +388,9 @@ class RadioDistributor:
         # A grant from a server that the roster lacks cannot be decrypted.
         if self._early_epoch > self._updater.version[1] and self._membership.roster.get_role(server):
             self._early_request_count += 1
-            # Ever more requests are for chunks, because the server may be unable to grant the key.
-            if self._early_request_count.bit_count() == 1:
+            # The other requests are for chunks, because the server may be unable to grant the key.
+            is_offered = self._server_epoch > self._updater.version[1] and self._early_request_count % 2 == 0
+            if is_offered or self._early_request_count.bit_count() == 1:
                 return self._updater.create_early_request(self._early_epoch)
         else:
             self._early_request_count = 0
