@@ -1,0 +1,56 @@
+"""A handheld returns with a backup from before the end of its SOS."""
+
+import pytest
+from support.command import create_command_district
+from support.simulation import call_node
+
+from ridgemesh.incident.sos import SosService
+from ridgemesh.messaging.model import NoticeKind, get_notice
+from ridgemesh.messaging.store.database import open_database
+from ridgemesh.messaging.store.notices import list_sent_copies
+
+ONLY_COORDINATORS_CLOSE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a handheld cannot end another member's SOS"
+)
+
+
+def get_service(node):
+    return SosService(node.node.messenger)
+
+
+def list_closures(simulation, notice_id):
+    return list_sent_copies(simulation.coordinators[0].store, NoticeKind.SOS_CLOSE, notice_id)
+
+
+@pytest.mark.parametrize(
+    ("end", "is_for_command"),
+    [
+        ("cancelled", True),
+        ("closed", True),
+        pytest.param("cancelled", False, marks=ONLY_COORDINATORS_CLOSE, id="sent_only_to_handhelds"),
+    ],
+)
+def test_restored_handheld_learns_that_its_sos_has_ended(end, is_for_command):
+    simulation = create_command_district()
+    (handheld, other), base = simulation.handhelds, simulation.coordinators[0]
+    recipients = [] if is_for_command else [other.address]
+    alert = call_node(handheld, get_service(handheld).send_alert, None, recipients=recipients)
+    notice_id = get_notice(alert.message).notice_id
+    simulation.advance_time(60)
+    handheld.host.database.backup(backup := open_database(":memory:"))
+    if end == "cancelled":
+        call_node(handheld, get_service(handheld).cancel_alert, notice_id)
+    else:
+        call_node(base, get_service(base).close_alert, notice_id)
+    simulation.advance_time(600)
+    closure_count = len(list_closures(simulation, notice_id))
+    assert closure_count == (end == "closed")
+
+    simulation.crash_node(handheld)
+    handheld.host.database = backup
+    simulation.restart_node(handheld)
+    simulation.advance_time(300)
+    assert get_service(handheld).get_alert(notice_id).state == "closed"
+    simulation.advance_time(900)
+    assert len(list_closures(simulation, notice_id)) == closure_count + len(simulation.coordinators)
+    assert [get_service(node).get_alert(notice_id).state for node in simulation.coordinators] == [end] * 2
