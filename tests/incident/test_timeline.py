@@ -20,6 +20,7 @@ from ridgemesh.incident.incidents import close_incident, open_incident, resolve_
 from ridgemesh.incident.sos import SosService
 from ridgemesh.incident.timeline import Timeline
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, Location, Marker, MarkerKind, get_notice
+from ridgemesh.messaging.notices import resend_message
 from ridgemesh.messaging.store.database import open_database
 from ridgemesh.messaging.store.incidents import list_incidents
 from ridgemesh.messaging.store.positions import list_track
@@ -57,6 +58,19 @@ def list_events(node, **filters):
         **filters,
     )
     return [(e.kind, e.sender, e.recipient, e.text, e.delivery) for e in timeline.generate_events()]
+
+
+def test_resent_text_for_command_stays_in_the_incident_of_its_original(simulation):
+    day, night = simulation.coordinators
+    simulation.crash_node(night)
+    message = send_message(simulation, day, COMMAND_RECIPIENT, "Handover", expiry_s=2)
+    simulation.restart_node(night)
+    simulation.advance_time(120)
+    open_incident(day.node.messenger, "Lost hiker")
+    run_step(
+        simulation, day, resend_message, day.node.messenger, day.store.get_outbox_message(message.message_id)
+    )
+    assert list_events(day) == list_events(night)
 
 
 def test_every_coordinator_has_the_same_timeline_with_each_event_once(simulation):
@@ -193,6 +207,8 @@ def test_commands_export_and_archive_an_incident_and_the_logs_still_converge(tmp
         size_bytes = first.layout.database.stat().st_size
         assert run_incident(first, *archive_arguments).endswith(": 1980\n")
         assert first.layout.database.stat().st_size < size_bytes / 2
+        output = run_incident(first, "archive", incident_id, tmp_path / "second", expected_status=2)
+        assert "already archived" in output and not (tmp_path / "second").exists()
         with (tmp_path / "archive/timeline.csv").open(encoding="utf-8-sig", newline="") as file:
             rows = list(csv.DictReader(file))
         assert len(rows) == 2003 and rows[-2]["text"] == f"'{TEXT}"

@@ -22,6 +22,7 @@ from ridgemesh.crypto.roster import Role
 from ridgemesh.crypto.roster_changes import get_update
 from ridgemesh.messaging.model import MessageStatus
 from ridgemesh.provisioning.merge import find_abandonment, merge_rosters
+from ridgemesh.provisioning.update_file import read_update_file
 from ridgemesh.testbed.sim.authority import publish_changes
 
 
@@ -117,3 +118,20 @@ def test_fork_is_reported_and_repaired_between_real_processes():
         wait_until(lambda: get_membership(lost)["is_revoked"])
         with pytest.raises(InputError, match="is revoked"):
             lost.send_message({"to": "west", "text": "revoked"})
+
+
+def test_publish_undoes_two_nested_forks():
+    run_line("provision roster.csv d --hub 127.0.0.1:1")
+    run_line("district backup d first")
+    run_line("district replace-key d")
+    run_line("district backup d second")
+    run_line("district revoke d lost")
+    run_line("district revoke second north")
+    run_line("district revoke first alpha-1")
+    with run_directory("base") as client:
+        run_line("publish d/district.update -n d/nodes/base")
+        run_line("district merge d second/roster.bin")
+        run_line("district merge d first/roster.bin")
+        run_line("publish d/district.update -n d/nodes/base")
+        expected = read_update_file(Path("d/district.update")).roster.get_fingerprint().hex()
+        assert get_membership(client)["roster_fingerprint"] == expected

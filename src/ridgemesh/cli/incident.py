@@ -158,6 +158,11 @@ def archive_incident(name: str, destination: Path, directory: Path) -> None:
             incident = timeline.incident
             if incident.closed_at_s is None:
                 raise InputError(f"incident {incident.name!r} is still open; close it first")
+            if incident.archived_at_s is not None:
+                raise InputError(
+                    f"incident {incident.name!r} is already archived, so a new record would lack its "
+                    "position reports; copy the first archive, or archive it at another coordinator"
+                )
             _write_archive(timeline, destination)
         with closing(open_database(node.layout.database)) as database:
             count = remove_positions(database, incident, time.time())

@@ -8,7 +8,7 @@ import click
 from ridgemesh.cli.node_options import node_option
 from ridgemesh.core.errors import InputError, StorageError
 from ridgemesh.crypto.roster import Roster
-from ridgemesh.crypto.roster_changes import get_update, undo_changes
+from ridgemesh.crypto.roster_changes import get_update
 from ridgemesh.daemon.client import NodeClient, NodeUnavailableError
 
 
@@ -34,15 +34,16 @@ def _undo_conflicting_changes(client: NodeClient, roster: Roster, update_path: P
         return None
     for abandonment in roster.list_abandonments(number):
         try:
-            return client.apply_membership_item("abandonment", abandonment)
+            client.apply_membership_item("abandonment", abandonment)
         except StorageError:
-            if _read_roster_version(client)[0] == number:
+            if _read_roster_version(client)[0] == number:  # Otherwise it is in force, but unsaved.
                 raise
-            return None  # It is in force, but unsaved.
         except NodeUnavailableError:
             raise
         except InputError:  # The node refuses the abandonment of another history.
             continue
+        if _read_roster_version(client)[0] < number:
+            return _undo_conflicting_changes(client, roster, update_path)  # Forks can be nested.
     raise InputError(
         f"{update_path} conflicts with or precedes roster {number}, which the node uses but has not saved; "
         "free some space, wait 30 s, and publish again"
@@ -55,7 +56,7 @@ def _undo_conflicting_changes(client: NodeClient, roster: Roster, update_path: P
 def command(update_path: Path, directory: Path) -> None:
     """Spread a roster update through the district from a running node."""
     from ridgemesh.node.directory import load_node, replace_credentials
-    from ridgemesh.provisioning.merge import find_abandonment, is_ancestor, is_included
+    from ridgemesh.provisioning.merge import find_common_roster, is_included
     from ridgemesh.provisioning.update_file import describe_roster, read_update_file
 
     update_file, node = read_update_file(update_path), load_node(directory)
@@ -65,8 +66,8 @@ def command(update_path: Path, directory: Path) -> None:
     node_roster = membership.roster
     if node_roster.number > roster.number and is_included(roster, node_roster):
         raise InputError(f"{update_path} has roster {roster.number}, but the node has {node_roster.number}")
-    abandonment = find_abandonment(node_roster, roster)
-    if not (abandonment or is_ancestor(node_roster, roster)):
+    common_roster = find_common_roster(node_roster, roster)
+    if common_roster is None:
         raise InputError(
             f"{update_path} conflicts with the node's roster {node_roster.number}; take a copy of "
             f"{node.layout.roster} to the authority, run `ridgemesh district merge DIRECTORY "
@@ -79,7 +80,7 @@ def command(update_path: Path, directory: Path) -> None:
             "add it as a new member with `ridgemesh district add`"
         )
 
-    if abandonment and not undo_changes(node_roster, abandonment).get_member(membership.short_address):
+    if not common_roster.get_member(membership.short_address):
         # The node was added in the abandoned history, and cannot change its short address while it runs.
         try:
             replace_credentials(node, update_file.unwrap_credentials(node.identity, member.short_address))

@@ -15,6 +15,7 @@ from ridgemesh.crypto.roster_changes import (
     sign_abandonment,
     sign_change,
     sign_command_key,
+    undo_changes,
     verify_abandonment,
 )
 from ridgemesh.node.names import normalize_name
@@ -34,6 +35,15 @@ def is_ancestor(roster: Roster, descendant: Roster) -> bool:
 def find_abandonment(roster: Roster, merged: Roster) -> bytes | None:
     """Return the abandonment in `merged` that applies to `roster`."""
     return next(filter(partial(verify_abandonment, roster), merged.list_abandonments(roster.number)), None)
+
+
+def find_common_roster(roster: Roster, merged: Roster) -> Roster | None:
+    """Return the ancestor of `merged` to which its abandonments lead `roster`, one for each nested fork."""
+    while not is_ancestor(roster, merged):
+        if not (abandonment := find_abandonment(roster, merged)):
+            return None
+        roster = undo_changes(roster, abandonment)
+    return roster
 
 
 def is_included(roster: Roster, later: Roster) -> bool:

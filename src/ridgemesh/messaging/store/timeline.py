@@ -44,6 +44,11 @@ _QUERY = f"""
         SELECT *, first_value(coalesce(author, :own)) OVER (PARTITION BY {_EVENT} ORDER BY created_at_s)
             AS first_author
         FROM outbox WHERE created_at_s BETWEEN :start AND :end AND {_FILTER}
+        AND NOT (recipient = :command AND notice_kind IS NULL AND EXISTS (  -- Peers have only the original.
+            SELECT 1 FROM outbox AS original WHERE original.order_key = outbox.order_key
+            AND +original.recipient = :command AND original.text = outbox.text
+            AND original.created_at_s < :start
+        ))
     ) AS outbox GROUP BY {_EVENT}
     ORDER BY time_s, message_id"""
 
