@@ -20,4 +20,6 @@ Only the handheld has its key, and only the hub sees the demand.
 **Test.** `tests/gateway/test_presigned_announces.py`, and `test_outsider_s_path_request_fetches_the_announce_of_an_idle_handheld` in `test_outsider_paths.py`, simulated. The case of the latter with neither a forwarded request nor a presigned announce is an expected failure.
 On real processes with rns 0.9.3 as the hub, six handhelds were patched to defer their announces, as they do in a large tree. With 0.4.0 a stock client had no path after 300 s. With this version it had one after 54 s, and its opportunistic and direct messages were delivered.
 
-**Cost.** Every node with a tunnel gets the built-in hub's requests for unknown paths, at most five a second for each requester. A gateway's directory has 64 bytes more for each member. A handheld that defers its announce publishes a public call sign only at its next boot.
+**Cost.** Every node with a tunnel gets the built-in hub's requests for unknown paths, at most five a second for each requester. A gateway's directory has 64 bytes more for each member.
+
+The first version left a deferring handheld's public call sign unpublished until its next boot, because no gateway asked any more. Such a handheld now announces itself at a random time within 6 hours, or when it deals with an outsider (`test_deferred_call_sign.py`).

@@ -25,6 +25,8 @@ from ridgemesh.radio.wire.proofs import parse_aggregate_proof
 # The radio field has 32 bits. The margin leaves room to count on from a clock set far ahead.
 _EMISSION_CLOCK_MAX_S = 2**32 - 2**24
 _ANNOUNCE_LEVEL_MAX = 2  # On a more congested channel, the gateway's requests pace the announces.
+# A presigned announce has no call sign, and ends the gateway's requests. This spreads a large tree's own.
+_CALL_SIGN_DELAY_RANGE_S = 900.0, 6 * 3600.0
 _UNLISTED_PACKET_COUNT_MAX = 16
 _UNLISTED_PACKET_AGE_MAX_S = 60.0  # An older message may have expired at its sender.
 
@@ -38,6 +40,9 @@ class HandheldNode(RadioNode, EndpointNode):
         self._identity = context.identity
         self._display_name = context.display_name
         self._get_utc_s = context.endpoint.get_utc_s
+        self._deferral_end_s = math.inf  # Of the first announce, if that has a call sign.
+        if self._display_name:
+            self._deferral_end_s = now_s + context.random.uniform(*_CALL_SIGN_DELAY_RANGE_S)
         self._emission_time_s = 0
         self._announced_s = -math.inf
         self._answered_request_count = 0
@@ -82,7 +87,7 @@ class HandheldNode(RadioNode, EndpointNode):
             and radio.is_registered
             and radio.has_uplink
             and radio.congestion_level < _ANNOUNCE_LEVEL_MAX
-            and not radio.is_announce_deferred(now_s)
+            and (now_s >= self._deferral_end_s or not radio.is_announce_deferred(now_s))
         ):
             self._send_announce(now_s)
 
@@ -102,6 +107,8 @@ class HandheldNode(RadioNode, EndpointNode):
                 elif isinstance(payload, PathAnnounce) and payload.public_key == self._identity.public_key:
                     self._supersede_announce(parse_path_announce(payload).emission_time_s, now_s)
                 else:
+                    if self._display_name:  # It deals with an outsider, who should see its call sign.
+                        self._deferral_end_s = now_s
                     self.messenger.receive_payload(payload, now_s)
         return True
 
