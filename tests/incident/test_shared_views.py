@@ -11,7 +11,12 @@ from support.messaging import MemberNetwork
 from ridgemesh.core.errors import StorageError
 from ridgemesh.crypto.roster import Role
 from ridgemesh.daemon.feeds.timeline import _format_csv_row
-from ridgemesh.incident.assignments import encode_members, list_teammates, read_assignments
+from ridgemesh.incident.assignments import (
+    encode_members,
+    list_assigned_members,
+    list_teammates,
+    read_assignments,
+)
 from ridgemesh.incident.callouts import answer_callout, list_answers
 from ridgemesh.incident.groups import GroupService
 from ridgemesh.incident.markers import list_markers, remove_marker
@@ -423,3 +428,15 @@ def test_answer_of_a_member_that_had_only_the_broadcast_counts(rig):
     rig.advance_time(10)
     (answer,) = list_answers(rig.day.messenger.context, notice.notice_id)
     assert (answer.address, answer.arrival_delay_s) == (rig.charlie.identity.address, 1200)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a release always means the roster's team")
+def test_member_that_is_left_out_of_its_roster_team_has_the_same_team_everywhere():
+    network = MemberNetwork(
+        3, overrides={0: {"role": Role.COORDINATOR}, 1: {"team": "Ridge"}, 2: {"team": "Ridge"}}
+    )
+    base, kept, omitted = network.endpoints
+    TeamService(base.messenger).save_team("Ridge", [kept.identity.address], "", network.now_s)
+    network.advance_time(30)
+    base_team, own_team = (list_assigned_members(node.messenger.context)[2].team for node in (base, omitted))
+    assert own_team == base_team

@@ -491,3 +491,40 @@ def test_tak_alert_stays_at_the_newest_position_of_a_revoked_sender(rig, positio
     assert list_alert_events(create_feed(rig.base)) == [("b-a-o-tbl", pytest.approx(46.75))]
     rig.call_service(rig.base, SosService.close_alert, notice_id)
     assert list_alert_events(create_feed(rig.base)) == [("b-a-o-can", pytest.approx(46.75))]
+
+
+@pytest.mark.parametrize(
+    ("expected", "is_acknowledged"),
+    [
+        ("cancelled", True),
+        ("closed", True),
+        pytest.param(
+            "cancelled",
+            False,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="nobody knows that it heard"),
+            id="silent_neighbor",
+        ),
+    ],
+)
+def test_neighbor_that_misses_every_broadcast_of_the_end_learns_of_it(expected, is_acknowledged):
+    links = create_chain("gateway0", "handheld0", "handheld1", "gateway0")
+    simulation = create_command_district(1, links=links)
+    (base,), (sender, neighbor) = simulation.coordinators, simulation.handhelds
+    for member in sender, neighbor:
+        call_node(base, TeamService(base.node.messenger).save_team, member.name, [member.address], "")
+    simulation.advance_time(60)
+    simulation.crash_node(base)
+    alert = call_node(sender, SosService(sender.node.messenger).send_alert, None)
+    notice_id = get_notice(alert.message).notice_id
+    simulation.wait_until(lambda: list_states(neighbor.node), 200)
+    if is_acknowledged:
+        call_node(neighbor, SosService(neighbor.node.messenger).acknowledge_alert, notice_id)
+    simulation.restart_node(base)
+    simulation.advance_time(120)
+    sender.node.messenger.broadcasts.send_nearby = Mock()  # The neighbor has left its range.
+    node, end_alert = (
+        (base, SosService.close_alert) if expected == "closed" else (sender, SosService.cancel_alert)
+    )
+    call_node(node, end_alert, SosService(node.node.messenger), notice_id)
+    simulation.advance_time(600)
+    assert list_states(neighbor.node) == [expected]

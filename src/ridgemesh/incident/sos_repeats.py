@@ -310,11 +310,13 @@ class SosRepeater:
         return bool(recipients)
 
     def _forward_end(self, end: InboxMessage | OutboxMessage, now_s: float) -> None:
-        """Send the end to each handheld that was sent the SOS. Coordinators tell each other."""
+        """Send the end to each handheld that was sent or acknowledged the SOS, but to no coordinator."""
         notice = get_notice(end)
         addresses = {
             copy.recipient for copy in list_sent_copies(self._store, NoticeKind.SOS, notice.notice_id)
         }
+        acknowledgements = list_received_copies(self._store, NoticeKind.SOS_ACK, notice.notice_id)
+        addresses |= {acknowledgement.sender for acknowledgement in acknowledgements}
         addresses -= {copy.recipient for copy in list_sent_copies(self._store, notice.kind, notice.notice_id)}
         members = filter(None, map(self._context.find_member, sorted(addresses)))
         if recipients := [member.address for member in members if member.role is Role.HANDHELD]:
