@@ -301,7 +301,7 @@ class IncidentApi:
             **peer,
             "message_id": delivery.message_id.hex(),
             "status": delivery.status,
-            "pending_reason": self._mailbox.get_pending_reason(delivery.message_id),
+            "pending_reason": self._mailbox.get_pending_reason(delivery.message_id, delivery.status),
             "proven_at_s": delivery.proven_at_s,
             "proven_by": None if delivery.proven_at_s is None else signer["call_sign"],
         }

@@ -189,9 +189,11 @@ class Mailbox:
             raise NotFoundError(f"outbox has no message {message_id:.80}")
         return message
 
-    def get_pending_reason(self, message_id: bytes) -> PendingReason | None:
+    def get_pending_reason(self, message_id: bytes, status: MessageStatus) -> PendingReason | None:
         """Without a modem, routes and the radio queue persist for a while, but nothing is transmitted."""
         reason = self.messenger.get_pending_reason(message_id)
+        if reason is None and status == MessageStatus.PENDING and self.messenger.context.incident_log:
+            return PendingReason.STANDBY  # A peer's message is saved before the outbox loads it.
         return PendingReason.NO_RADIO if reason and self._modem and not self._modem.is_connected else reason
 
     def format_peer(self, address: bytes) -> PeerRecord:
@@ -205,7 +207,7 @@ class Mailbox:
         return record
 
     def format_outbox_message(self, message: OutboxMessage) -> OutboxRecord:
-        pending_reason = self.get_pending_reason(message.message_id)
+        pending_reason = self.get_pending_reason(message.message_id, message.status)
         is_resent = (
             message.status is MessageStatus.FAILED and self.store.find_replacement(message) is not None
         )
