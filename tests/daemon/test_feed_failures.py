@@ -41,6 +41,29 @@ def test_tak_feed_whose_connections_are_closed_stops_claiming_its_lease():
     assert claims == [True, False, False]
 
 
+def test_tak_feed_claims_no_lease_while_its_server_acknowledges_nothing(monkeypatch):
+    retransmission_counts, claims = [0, 1, 3, 0], []
+
+    def acquire_feed(server_name, is_working):
+        claims.append(is_working)
+        if len(claims) == len(retransmission_counts):
+            raise ConnectionResetError
+
+    writer = Mock()
+    writer.get_extra_info().getpeername.return_value = "127.0.0.1", 1
+    writer.get_extra_info().getsockopt = lambda *_: bytes([1, 0, retransmission_counts[len(claims)]])
+    streams = Mock(read=lambda size_bytes: asyncio.Future()), writer
+    monkeypatch.setattr("ridgemesh.daemon.feeds.cot_feed.open_tcp_streams", AsyncMock(return_value=streams))
+    monkeypatch.setattr("ridgemesh.daemon.feeds.cot_feed.POLL_INTERVAL_S", 0)
+    config, messenger = (
+        NodeConfig(Role.COORDINATOR, cot="tcp://127.0.0.1:1"),
+        MemberNetwork().endpoints[0].messenger,
+    )
+    with suppress(ConnectionResetError):
+        asyncio.run(CotFeed(config, Path(), messenger, Mock(acquire_feed=acquire_feed))._serve_tcp())
+    assert claims == [True, True, False, True]
+
+
 def list_events(messenger, arbiter, is_log_forwarded=True):
     feed = CotFeed(NodeConfig(Role.COORDINATOR, cot="tcp://127.0.0.1:1"), Path(), messenger, arbiter)
     arbiter.acquire_feed, events = Mock(side_effect=[is_log_forwarded, ConnectionResetError]), []
@@ -146,6 +169,7 @@ def list_repeated_events(node, relayed_events=(), duration_s=1800, lease_start_s
 
     writer = Mock(write=record_event, drain=AsyncMock())
     writer.get_extra_info().getpeername.return_value = "127.0.0.1", 1
+    writer.get_extra_info().getsockopt.return_value = bytes(3)
     arbiter = FeedArbiter(node.node.replica)
     arbiter.acquire_feed = lambda *_: clock.monotonic() >= lease_start_s
     feed = CotFeed(

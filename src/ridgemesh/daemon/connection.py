@@ -11,6 +11,7 @@ from ridgemesh.node.config import TcpAddress
 READ_SIZE_BYTES = 4096
 
 _KEEPALIVE_OPTIONS = {"TCP_KEEPIDLE": 10, "TCP_KEEPINTVL": 5, "TCP_KEEPCNT": 3, "TCP_USER_TIMEOUT": 25_000}
+_STALL_RETRANSMISSION_COUNT = 3  # 1.4 s with the shortest timeout.
 
 
 async def open_listener(
@@ -31,6 +32,14 @@ def enable_keepalive(transport: asyncio.BaseTransport) -> None:
     for name, value in _KEEPALIVE_OPTIONS.items():
         if hasattr(socket, name):
             connection.setsockopt(socket.IPPROTO_TCP, getattr(socket, name), value)
+
+
+def is_connection_stalled(connection: socket.socket) -> bool:
+    """Return whether sent data has timed out repeatedly. The kernel scales that timeout to the round trip."""
+    if not hasattr(socket, "TCP_INFO"):
+        return False
+    _, _, retransmission_count = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 3)
+    return retransmission_count >= _STALL_RETRANSMISSION_COUNT
 
 
 class BoundedConnection(asyncio.BufferedProtocol):

@@ -13,6 +13,7 @@ from pathlib import Path
 
 from ridgemesh.core.errors import NotFoundError, StorageError
 from ridgemesh.crypto.roster import Member, Role
+from ridgemesh.daemon.connection import is_connection_stalled
 from ridgemesh.daemon.feeds.cot import (
     STALE_AFTER_S,
     encode_alert,
@@ -116,11 +117,15 @@ class CotFeed:
                     raise ConnectionError(
                         "the server closed the connection; check feeds.cot_certificate_file"
                     )
-            host, port, *_ = writer.get_extra_info("socket").getpeername()
+            connection = writer.get_extra_info("socket")
+            host, port, *_ = connection.getpeername()
             # A private or loopback address means the same server only on the same computer.
             system = self._context.host
             scope = system.get_boot_id() if system and not ip_address(host).is_global else ""
-            await wait_for_first([self._send_changes(send_event, f"cot {scope} {host} {port}"), read_input()])
+            is_stalled = partial(is_connection_stalled, connection)
+            await wait_for_first(
+                [self._send_changes(send_event, f"cot {scope} {host} {port}", is_stalled), read_input()]
+            )
         finally:
             self._is_log_forwarded, self._has_lost_connection = False, True
             writer.transport.abort()
@@ -133,7 +138,10 @@ class CotFeed:
             await self._send_changes(lambda event: loop.sock_sendto(sender, event, address), None)
 
     async def _send_changes(
-        self, send_event: Callable[[bytes], Awaitable[object]], server_name: str | None
+        self,
+        send_event: Callable[[bytes], Awaitable[object]],
+        server_name: str | None,
+        is_stalled: Callable[[], bool] = lambda: False,
     ) -> None:
         self._connection.mark_connected()
         for uid in self._stored_ends:
@@ -142,7 +150,7 @@ class CotFeed:
         working_from_s = math.inf if self._has_lost_connection else -math.inf
         while True:
             self._is_log_forwarded = self._arbiter.acquire_feed(
-                server_name, time.monotonic() > working_from_s
+                server_name, time.monotonic() > working_from_s and not is_stalled()
             )
             now_s, events = time.monotonic(), self._list_events(server_name)
             self._save_applied_ends()
