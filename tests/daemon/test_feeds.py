@@ -13,6 +13,7 @@ from xml.etree.ElementTree import XMLPullParser, fromstring
 
 import pytest
 from prometheus_client.parser import text_string_to_metric_families
+from support.commands import run_hub
 from support.inboxes import add_inbox_messages
 from support.messaging import MemberNetwork
 from support.processes import TIMEOUT_S, provision_member, start_command, wait_until
@@ -25,6 +26,13 @@ from ridgemesh.daemon.feeds.sources import FeedArbiter
 from ridgemesh.messaging.model import InboxMessage, Location, Notice, NoticeKind
 from ridgemesh.node.config import NodeConfig, TcpAddress
 from ridgemesh.node.config_file import parse_config
+
+
+@pytest.fixture
+def hub_port():
+    """Each test has its own hub, because the nodes of `start_node` outlive a test and share identities."""
+    with run_hub() as address:
+        yield int(address.rpartition(":")[2])
 
 
 def read_events(connection):
