@@ -189,7 +189,7 @@ class Mailbox:
             raise NotFoundError(f"outbox has no message {message_id:.80}")
         return message
 
-    def get_pending_reason(self, message_id: bytes, status: MessageStatus) -> PendingReason | None:
+    def get_pending_reason(self, message_id: bytes, status: str) -> PendingReason | None:
         """Without a modem, routes and the radio queue persist for a while, but nothing is transmitted."""
         reason = self.messenger.get_pending_reason(message_id)
         if reason is None and status == MessageStatus.PENDING and self.messenger.context.incident_log:
