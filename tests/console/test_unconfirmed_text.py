@@ -195,3 +195,25 @@ def test_texts_return_in_the_order_in_which_they_were_sent(start_node, open_cons
     routes[0].abort()
     expect(text).to_have_attribute("placeholder", "Message")
     assert text.input_value() == "First\nSecond\n"
+
+
+def test_saved_texts_with_different_options_are_not_repeated(start_node, open_console):
+    _, client = start_node("Base")
+    page = open_console(client)
+    click_link(page, "Team 1")
+    text, routes = page.get_by_label("Message", exact=True), []
+    page.route("**/api/v1/outbox", lambda route: routes.append(route), times=2)
+    click_button(page, "Options")
+    page.get_by_label("Expiry").select_option("86400")
+    text.press_sequentially("First\n")
+    click_button(page, "Options")
+    page.get_by_label("Emergency").check()
+    text.press_sequentially("Second\n")
+    for index in range(2):
+        wait_until(lambda index=index: page.wait_for_timeout(10) or len(routes) > index)
+        routes[index].fetch()
+    page.reload()
+    expect(text).to_have_value("First\nSecond\n")
+    click_button(page, "Send")
+    expect(text).to_have_attribute("placeholder", "Message")
+    assert text.input_value() == "" and list_texts(client) == ["First", "Second"]

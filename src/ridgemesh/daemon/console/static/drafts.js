@@ -129,17 +129,17 @@ export class Draft {
   }
 
   /**
-   * Return `entries` with the options that the form shows. If no entry has them yet, they were chosen for
+   * Return `entries` with the options that the form shows. An option that no entry has yet was chosen for
    * these texts, which therefore get new keys. Otherwise a returned text keeps its key, so it is saved only once.
    */
   #applyOptions(entries) {
     const values = this.#readValues();
     const optionNames = Object.keys(values).filter((name) => name !== "text");
-    const hasOptions = (entry) => optionNames.every((name) => entry.values[name] === values[name]);
+    const hasNewOption = optionNames.some((name) => entries.every((entry) => entry.values[name] !== values[name]));
     return entries.map((entry, index) => ({
       values: { ...values, text: entry.values.text },
       sequenceNumber: (lastSequenceNumber = Math.max(Date.now(), lastSequenceNumber + 1)),
-      submittedKey: entries.some(hasOptions) ? entry.submittedKey : `${this.#idempotencyKey}:${index}`,
+      submittedKey: hasNewOption ? `${this.#idempotencyKey}:${index}` : entry.submittedKey,
     }));
   }
 
