@@ -41,6 +41,7 @@ would leave the members of all others to the slow repairs. A gateway that acts a
 
 That alone left a long message at 730 to 860 s or more in the simulator. The root kept the fragments for the absent members while it paged them, counted them as its backlog, and so refused every new message of its tree, for any
 recipient. They no longer count, and one that finds no room is left to its sender's outbox. With 5 of 131 recipients on, the last now has a short text after 140 to 245 s and a long one after 255 to 360 s, in 12 simulated runs.
+On real processes in one cell, all five had a short text after 96 s without a hub; with 0.4.0, only one had it within 420 s. With a hub, a coordinator had a long text after 78 s, and with 0.4.0 not within 420 s.
 
 The tests are `test_group_message_without_an_uplink_soon_reaches_a_member_that_it_never_heard`, which moved to the simulator with the same limit because its former rig drops every broadcast,
 `test_presence_query_is_repeated_for_other_trees_when_the_uplink_returns` and `test_packets_that_a_root_keeps_for_absent_handhelds_delay_no_other`.
