@@ -4,7 +4,7 @@ from unittest.mock import Mock
 from xml.etree.ElementTree import fromstring
 
 import pytest
-from support.command import create_command_district, exchange_logs, raise_alert
+from support.command import create_command_district, exchange_logs, raise_alert, submit_message
 from support.membership import revoke_node
 from support.messaging import MemberNetwork
 from support.simulation import call_node, create_chain
@@ -21,7 +21,7 @@ from ridgemesh.incident.sos import SOS_EXPIRY_S, SosService
 from ridgemesh.incident.team_changes import TeamService
 from ridgemesh.messaging.delivery.records import MessageRecord, encode_record
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, Location, Notice, NoticeKind, get_notice
-from ridgemesh.messaging.store.notices import list_received_copies
+from ridgemesh.messaging.store.notices import list_received_copies, list_sent_copies
 from ridgemesh.messaging.store.positions import Position
 from ridgemesh.messaging.store.tracks import TrackReader
 
@@ -354,9 +354,9 @@ def test_teammate_learns_of_a_reopening_that_nobody_has_acknowledged(rig):
     assert list_states(rig.teammate) == ["open"]
 
 
-def close_destroyed_radios_alert(is_private=False):
+def close_destroyed_radios_alert(coordinator_count=2, is_private=False):
     """The second handheld has the SOS, and neither it nor the third is in the sender's team."""
-    simulation = create_command_district(handheld_count=3)
+    simulation = create_command_district(coordinator_count, handheld_count=3)
     base, (sender, neighbor, _) = simulation.coordinators[0], simulation.handhelds
     for member in simulation.handhelds:
         call_node(base, TeamService(base.node.messenger).save_team, member.name, [member.address], "")
@@ -528,3 +528,31 @@ def test_neighbor_that_misses_every_broadcast_of_the_end_learns_of_it(expected, 
     call_node(node, end_alert, SosService(node.node.messenger), notice_id)
     simulation.advance_time(600)
     assert list_states(neighbor.node) == [expected]
+
+
+@pytest.mark.parametrize("is_author_stopped", [False, True])
+def test_reopening_is_withdrawn_if_only_the_proof_of_the_closure_was_lost(is_author_stopped):
+    simulation, notice_id = close_destroyed_radios_alert(3)
+    (author, peer, spare), (sender, neighbor, _) = simulation.coordinators, simulation.handhelds
+    for node in simulation.coordinators:
+        node.node.messenger._members.receive_proof = Mock()
+    simulation.wait_until(lambda: list_states(neighbor.node) == ["closed"], 300)
+    simulation.restart_node(sender)
+    sender.node.messenger._sos_repeater._forward_end = Mock()  # Its recipients were off.
+    simulation.wait_until(lambda: list_states(sender.node) == ["closed"], 600)
+    revoke_node(simulation, author, publisher=peer)
+    simulation.advance_time(200)
+    for node in peer, spare:
+        del node.node.messenger._members.receive_proof
+    submit_message(sender, COMMAND_RECIPIENT, "Radio check")
+    simulation.wait_until(lambda: list_states(peer.node) == ["open"])
+    simulation.crash_node(sender)
+    call_node(peer, SosService(peer.node.messenger).acknowledge_alert, notice_id)
+    simulation.wait_until(lambda: list_states(neighbor.node) == ["acknowledged"], 300)
+    if is_author_stopped:
+        simulation.crash_node(peer)
+    simulation.restart_node(sender)
+    sender.node.messenger._sos_repeater._forward_end = Mock()
+    simulation.advance_time(900)
+    assert [list_states(node.node) for node in (spare, sender, neighbor)] == [["closed"]] * 3
+    assert len(list_sent_copies(spare.store, NoticeKind.SOS_CLOSE, notice_id)) == 2

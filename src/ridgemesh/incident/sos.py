@@ -132,11 +132,14 @@ class SosService:
         return self.get_alert(notice_id)
 
     def close_alert(self, notice_id: bytes, now_s: float) -> SosAlert:
-        """End another member's SOS, once. Its sender is notified, and then stops repeating it."""
+        """End another member's SOS, once. Its sender is notified, and then stops repeating it.
+
+        An SOS that has ended is closed again if the field was last told that it is open.
+        """
         alert = self.get_alert(notice_id)
         if self._context.incident_log is None or isinstance(alert.message, OutboxMessage):
             raise InputError(f"only a coordinator that received SOS {notice_id.hex()} can close it")
-        if alert.end is None:
+        if alert.end is None or self._is_last_answer_reopening(notice_id):
             self._send_closure(alert.message, now_s)
         return self.get_alert(notice_id)
 
@@ -258,6 +261,13 @@ class SosService:
                 return []
         return sent
 
+    def _is_last_answer_reopening(self, notice_id: bytes) -> bool:
+        """Return whether the field was last told that the SOS is open again. Such answers have a text."""
+        kinds = NoticeKind.SOS_CLOSE, NoticeKind.SOS_ACK
+        answers = (answer for kind in kinds for answer in list_sent_copies(self._store, kind, notice_id))
+        last = max((a for a in answers if get_notice(a).text), key=lambda a: a.order_key or 0, default=None)
+        return last is not None and get_notice(last).kind is NoticeKind.SOS_ACK
+
     def _list_notices(self, kind: NoticeKind, notice_id: bytes) -> list[_Message]:
         """Return the sent ones first."""
         store = self._store
@@ -285,8 +295,10 @@ class SosService:
         written_at_s = min(alert.created_at_s, alert.received_at_s) - alert.clock_offset_s
         teams = list_possible_teams(context, alert.sender, written_at_s) if alert.is_to_command else []
         teammates = sorted({address for team in teams for address in team[:TEAMMATE_COUNT_MAX]})
-        closures = list_sent_copies(self._store, NoticeKind.SOS_CLOSE, get_notice(alert).notice_id)
-        text = self._describe_alert(alert, closures, "closed") if teammates or closures else ""
+        notice_id = get_notice(alert).notice_id
+        closures = list_sent_copies(self._store, NoticeKind.SOS_CLOSE, notice_id)
+        has_text = teammates or closures or self._is_last_answer_reopening(notice_id)
+        text = self._describe_alert(alert, closures, "closed") if has_text else ""
         self._send_team_answer(NoticeKind.SOS_CLOSE, alert, text, teammates, now_s)
 
     def _send_reopening(self, alert: InboxMessage, closures: list[OutboxMessage], now_s: float) -> None:

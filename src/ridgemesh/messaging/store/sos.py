@@ -28,7 +28,10 @@ _ENDED_ALERTS = """
 # An acknowledgement has a text only if it follows a closure.
 _SENT_ANSWERS = """
     WHERE notice_kind IN ('sos_ack', 'sos_close') AND created_at_s - clock_offset_s > ?
-    AND iif(notice_kind = 'sos_ack', text != '', proven_at_s IS NULL)
+    AND iif(notice_kind = 'sos_ack', text != '', proven_at_s IS NULL OR EXISTS (
+        SELECT 1 FROM outbox AS reopening WHERE reopening.notice_kind = 'sos_ack'
+        AND reopening.notice_id = outbox.notice_id AND reopening.text != ''
+    ))
     AND EXISTS (
         SELECT 1 FROM inbox
         WHERE notice_kind = 'sos' AND notice_id = outbox.notice_id AND +sender = outbox.recipient
@@ -60,7 +63,7 @@ def list_own_alert_ids(store: MessageStore) -> list[bytes]:
 
 
 def list_sent_answers(store: MessageStore, after_steady_s: float) -> list[OutboxMessage]:
-    """Return the last unproven closure of each SOS, and the last acknowledgement after a closure.
+    """Return each SOS's last reopening, and its last closure if that is unproven or follows a reopening.
 
     These are the copies for the SOS's sender, from after the steady time `after_steady_s`.
     """
