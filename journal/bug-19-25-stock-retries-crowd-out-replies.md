@@ -10,7 +10,7 @@
 
 - The handheld's latest lookup had a ratchet. Such a client repeats a dropped reply within 12 s, and a ridgemesh node does not.
 - The packet exceeds the guaranteed share, and an earlier one is unproven. A conversation whose proofs return in time loses nothing.
-- No proof closes a window. The periods of dropping then stay shorter than the five attempts, and further apart than any two.
+- No proof closes a window. The periods of dropping then stay further apart than any two attempts, and each drops at most four packets.
 
 The fifth copy still passes in case the radio lost the first, unless outsiders' packets are queued. These are simulated runs of 10 minutes with a stock client's retries, on seeds 1 and 2:
 
@@ -22,6 +22,9 @@ The fifth copy still passes in case the radio lost the first, unless outsiders' 
 | 0, 30 bytes, 15 s | 80 of 80 | 80 | 164 s | 21 s |
 | 0, 30 bytes, 10 s | 115 of 120 | 119 | 155 s | 155 s |
 | 1, 240 bytes, 45 s | 26 of 28 | 27 | 224 s | 222 s |
+
+The first version, which the table measures, relied on five attempts spanning 39 s. The tester of the gateway, a model, showed on real processes that they can span 24 s when several replies are pending, so that all five were dropped.
+The limit of four drops now replaces that assumption, for strangers too (`test_reply_whose_five_attempts_lie_in_one_period_of_dropping_passes`). It changed the third row to 38 replies and the fifth to 115, and the last to 28.
 
 Holding the suspected copies instead of dropping them was rejected on paper: nothing ever tells the gateway that one was a copy.
 

@@ -81,3 +81,16 @@ def test_retries_of_a_stock_contact_get_no_spare_airtime_after_a_restart():
         admissions.append(inject_reply())
         rig.advance_time(gap_s)
     assert not all(admissions)
+
+
+@pytest.mark.parametrize("backlog_bytes", [0, 500])
+def test_reply_whose_five_attempts_lie_in_one_period_of_dropping_passes(backlog_bytes):
+    """With several pending replies, lxmf 0.6.2 made one's attempts at these times."""
+    rig, gateway, _, inject_reply = create_contact(has_ratchet=True)
+    gateway.queued_bytes = gateway.queued_outsider_bytes = backlog_bytes
+    assert all(inject_reply() for _ in range(4))
+    admissions = []
+    for gap_s in 10.1, 1.9, 4.0, 10.6, 7.9:
+        rig.advance_time(gap_s)
+        admissions.append(inject_reply())
+    assert any(admissions)

@@ -221,6 +221,7 @@ class InboundForwarder:
             and not self.airtime.has_retry_allowance(
                 payloads.create_inbound_packet(short_address, payload), now_s
             )
+            and self.airtime.retries.acquire_drop(short_address, len(body), now_s)
         ):
             return Verdict.REPLAYED
         verdict = self._send_payload(short_address, payload, traffic_class, now_s)

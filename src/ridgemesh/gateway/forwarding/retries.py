@@ -11,12 +11,13 @@ _RETRY_DELAY_MIN_S = 9.0
 _RETRY_DELAY_MAX_S = 36.0
 _BACKLOG_RETRY_DELAY_MAX_S = 44.0  # A backlog explains the missing proof, so the last copy is dropped too.
 # Two intervals of dropping are at least 17 s apart. That exceeds any gap between stock attempts, and one
-# interval is shorter than all five, so at least one attempt of every message passes.
+# interval drops at most four packets, so at least one of a message's five attempts passes.
 _RETRY_WINDOW = Limit(b"retry", 1.0, 52.0)
+_DROP_LIMIT = Limit(b"drops", 0.01, 4)  # It counts packets, and regains less than one in an interval.
 
 
 class RetryDetector:
-    """A window lasts from an admitted packet until the handheld's next proof, and uses one limiter slot."""
+    """A window lasts from an admitted packet until the handheld's next proof, and uses two limiter slots."""
 
     def __init__(self, limiter: RateLimiter, name: bytes = b"") -> None:
         self._limiter = limiter
@@ -30,7 +31,12 @@ class RetryDetector:
     def record_packet(self, handheld: int, size_bytes: int, now_s: float) -> None:
         """Open a window, unless one is open."""
         key = self._create_key(handheld, size_bytes)
-        self._limiter.acquire_allowance(_RETRY_WINDOW, key, _RETRY_WINDOW.burst_s, now_s)
+        if self._limiter.acquire_allowance(_RETRY_WINDOW, key, _RETRY_WINDOW.burst_s, now_s):
+            self._limiter.reset_allowance(_DROP_LIMIT, key)
+
+    def acquire_drop(self, handheld: int, size_bytes: int, now_s: float) -> bool:
+        """Return whether a suspected retry may be dropped. Five attempts can follow within only 24 s."""
+        return self._limiter.acquire_allowance(_DROP_LIMIT, self._create_key(handheld, size_bytes), 1, now_s)
 
     def observe_outbound_packet(self, packet: Packet) -> None:
         """Close the windows of the source of `packet` if it is a proof."""

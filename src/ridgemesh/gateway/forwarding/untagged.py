@@ -127,6 +127,7 @@ class UntaggedAirtime:
             is_retry
             and self._flood_detector.has_unproven_airtime(_compute_flow_id(handheld, traffic_class))
             and not self._has_guaranteed_share(*traffic_class.value, handheld.to_bytes(2), cost_s, now_s)
+            and self._contact_retries.acquire_drop(handheld, body_bytes, now_s)
         )
 
     def record_path_response(self, packet: Packet, now_s: float) -> None:
