@@ -10,6 +10,7 @@ import {
 } from "./alerts.js";
 import { createAnswerButtons } from "./answers.js";
 import { postJson } from "./api.js";
+import { guardClicks } from "./click_guard.js";
 import { getReplyRoute } from "./conversations.js";
 import { getCoordinateFormat } from "./coordinates.js";
 import { createAge, createButton, createElement, renderList } from "./dom.js";
@@ -19,30 +20,10 @@ import { discardUnsavedAlert, listUnsavedAlerts } from "./sos_queue.js";
 const HEADING_HEIGHT_PX = 32;
 const CLOSURE_BANNER_LIFETIME_S = 3600;
 const UNSAVED_BANNER_DELAY_MS = 1500;
-const REACTION_TIME_MS = 800;
 
 const area = document.querySelector("#banners");
 const moreButton = document.querySelector("#more-banners");
 let previousBanners = new Set();
-let clickedBanner = null;
-const replacementTimesMs = new WeakMap(); // When an alarm took the position of another.
-
-/** Ignore a click that was aimed at the previous alarm, so that nobody acknowledges an SOS unread. */
-function filterClick(event) {
-  const banner = event.target.closest(".alarm > button")?.parentElement;
-  if (event.timeStamp < replacementTimesMs.get(banner) + REACTION_TIME_MS) event.stopPropagation();
-  else clickedBanner = banner;
-}
-
-area.addEventListener("click", filterClick, { capture: true });
-
-/** `createButton` already ignores the second half of a double click. */
-function recordReplacements(banners) {
-  const previous = [...previousBanners];
-  if (previous.includes(clickedBanner) && !banners.includes(clickedBanner)) return;
-  for (const [index, banner] of banners.entries())
-    if (previous[index] && previous[index] !== banner) replacementTimesMs.set(banner, performance.now());
-}
 
 /** A long text is cut, with an ellipsis and a button that `updateOverflow` shows. */
 function createBannerText(text) {
@@ -139,8 +120,7 @@ function updateOverflow() {
   moreButton.textContent = isExpanded ? "▴ Less" : `▾ ${hiddenCount ? `${hiddenCount} more` : "More"}`;
 }
 
-/** `state` may be empty or old, while the node does not respond. */
-export function renderBanners(state) {
+function updateBanners(state) {
   renderList(
     document.querySelector("#alerts"),
     listBanners(state),
@@ -149,9 +129,13 @@ export function renderBanners(state) {
   );
   const banners = [...area.querySelectorAll("#alerts > :is(.alarm, .danger)")];
   if (banners.some((banner) => !previousBanners.has(banner))) area.scrollTo(0, 0);
-  recordReplacements(banners);
   previousBanners = new Set(banners);
   updateOverflow();
+}
+
+/** `state` may be empty or old, while the node does not respond. */
+export function renderBanners(state) {
+  guardClicks(() => updateBanners(state));
 }
 
 area.addEventListener("scroll", updateOverflow);

@@ -8,6 +8,7 @@ import {
   isAlertCurrent,
 } from "./alerts.js";
 import { getJson, postJson } from "./api.js";
+import { guardClicks } from "./click_guard.js";
 import { formatCoordinates } from "./coordinates.js";
 import { createDeliveryRow } from "./delivery.js";
 import { createAge, createButton, createChip, createElement, createLine, renderList } from "./dom.js";
@@ -120,7 +121,7 @@ export function createView(selection, state) {
   const draft = new Draft("sos", { text });
   const hint = createElement("p", {}, DEFAULT_HINT);
   const position = createElement("small", { id: "sos-position" });
-  const list = createElement("div.stack");
+  const list = createElement("div.stack", { id: "sos-list" });
   const sendButton = createButton("button.sos-button", "Send SOS", sendAlert);
   const composer = createElement(
     "div.card.stack",
@@ -140,7 +141,7 @@ export function createView(selection, state) {
       sendButton.textContent = isRepeat ? "Send another SOS" : "Send SOS";
       sendButton.classList.toggle("repeat", isRepeat);
       const createCard = (alert) => createAlertCard(alert, state.status.role === "coordinator");
-      renderList(list, state.alerts, createCard, (alert) => alert.notice_id);
+      guardClicks(() => renderList(list, state.alerts, createCard, (alert) => alert.notice_id));
       const { positions } = await getJson("/positions");
       ownPosition.updatePosition(positions, state.status.address);
       renderPosition();
