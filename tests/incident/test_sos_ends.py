@@ -556,3 +556,35 @@ def test_reopening_is_withdrawn_if_only_the_proof_of_the_closure_was_lost(is_aut
     simulation.advance_time(900)
     assert [list_states(node.node) for node in (spare, sender, neighbor)] == [["closed"]] * 3
     assert len(list_sent_copies(spare.store, NoticeKind.SOS_CLOSE, notice_id)) == 2
+
+
+@pytest.mark.parametrize(
+    "is_neighbor_off",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its author repeats it"),
+            id="missed_reopening",
+        ),
+    ],
+)
+def test_reopening_reaches_another_team_if_its_author_then_stops(is_neighbor_off):
+    simulation, notice_id = close_destroyed_radios_alert(3)
+    (closer, author, _), (sender, neighbor, _) = simulation.coordinators, simulation.handhelds
+    simulation.wait_until(lambda: list_states(neighbor.node) == ["closed"], 300)
+    revoke_node(simulation, closer, publisher=author)
+    simulation.advance_time(200)
+    simulation.restart_node(sender)
+    simulation.wait_until(lambda: list_states(author.node) == ["open"], 600)
+    simulation.wait_until(lambda: author.node.messenger._closures.timer_s > author.host.now_s + 50)
+    if is_neighbor_off:
+        simulation.crash_node(neighbor)
+    call_node(author, SosService(author.node.messenger).acknowledge_alert, notice_id)
+    simulation.advance_time(20)
+    simulation.crash_node(author)
+    simulation.advance_time(200)
+    if is_neighbor_off:
+        simulation.restart_node(neighbor)
+    simulation.advance_time(900)
+    assert list_states(neighbor.node) == ["acknowledged"]

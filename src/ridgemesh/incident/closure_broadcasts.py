@@ -11,7 +11,7 @@ from ridgemesh.core.errors import InputError, StorageError
 from ridgemesh.incident.sos import SOS_EXPIRY_S, SosService
 from ridgemesh.messaging.delivery.records import MessageRecord
 from ridgemesh.messaging.messenger import Messenger
-from ridgemesh.messaging.model import NoticeKind, OutboxMessage, PendingReason, get_notice
+from ridgemesh.messaging.model import Notice, NoticeKind, OutboxMessage, PendingReason, get_notice
 from ridgemesh.messaging.store.conversations import get_steady_time_s
 from ridgemesh.messaging.store.sos import has_sent_group_message, list_sent_answers
 
@@ -34,6 +34,11 @@ class ClosureBroadcaster:
         self._restore_record = restore_record
         self._due_times_s: dict[bytes, float] = {}  # By message id.
         self._withdrawal_times_s: dict[bytes, float] = {}  # Likewise.
+
+    def handle_submission(self, notice: Notice, now_s: float) -> None:
+        """Broadcast a reopening at once, because no other coordinator takes over a delivered message."""
+        if notice.kind is NoticeKind.SOS_ACK and notice.text:
+            self.timer_s = now_s
 
     def handle_timer(self, now_s: float) -> None:
         if now_s < self.timer_s:

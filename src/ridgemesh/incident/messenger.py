@@ -78,6 +78,8 @@ class IncidentMessenger(Messenger):
     def _handle_sent_notice(self, notice: Notice, now_s: float) -> None:
         self.alert_notice_count += notice.kind in _ALERT_KINDS
         self._sos_repeater.handle_submission(notice, now_s)
+        if self._closures:
+            self._closures.handle_submission(notice, now_s)
 
     def _handle_received_notice(self, notice: Notice, now_s: float) -> None:
         self.alert_notice_count += notice.kind in _ALERT_KINDS
