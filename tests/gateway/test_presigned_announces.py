@@ -60,3 +60,18 @@ def test_damaged_presigned_announce_is_not_stored(content):
     member = rig.roster.get_member(rig.handhelds[0])
     store.save_presigned_announce(member)
     assert store.load_announce(member) is None
+
+
+IDLE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a presigned path ends the requests")
+
+
+@pytest.mark.parametrize("writes_to_outsider", [True, pytest.param(False, marks=IDLE)])
+def test_gateway_that_lost_a_handheld_s_own_announce_asks_for_it(writes_to_outsider):
+    """Only that one can have a public call sign."""
+    rig, gateway = create_idle_rig()
+    rig.advance_time(90)
+    handheld = rig.handhelds[0]
+    if writes_to_outsider:
+        gateway.deliver_payload(handheld, payloads.PathRequest(bytes(16)))
+    rig.advance_time(20 if writes_to_outsider else 1200)
+    assert rig.hub.federation.select_path(rig.identities[handheld].address).announce.emission_time_s

@@ -147,6 +147,11 @@ class PathStateMachine:
 
     def prioritize_path(self, address: bytes, entry: LocalEntry, now_s: float) -> None:
         """Note that the handheld is about to write to an outsider, who verifies it with its announce."""
+        handheld = self._channel.roster.find_member(address)
+        announce = handheld and self._store.load_announce(handheld)
+        if entry.path_state == PathState.CONFIRMED and announce and announce.is_presigned:
+            entry.path_state = PathState.REQUEST_DUE  # Its own announce may have a call sign.
+            self.schedule_sweep(now_s)
         entry.needs_path = entry.path_state != PathState.CONFIRMED
         self._whitelist.update_entry(EntryKind.LOCAL, address, entry, now_s)
 
