@@ -51,3 +51,20 @@ def test_feed_cancels_its_own_alert_however_long_ago_the_sos_ended():
     assert list_event_types(feed, is_log_forwarded=True) == ["b-a-o-tbl"]  # As if no peer had answered.
     simulation.wait_until(lambda: not SosService(day.node.messenger).list_active_alerts())
     assert list_event_types(feed, is_log_forwarded=False) == ["b-a-o-can"]
+
+
+@pytest.mark.parametrize(("stable_s", "delay_s_max"), [(60, 10), (0, 55)])
+def test_flapping_uplink_does_not_silence_the_feed_of_a_lone_coordinator(stable_s, delay_s_max):
+    simulation = create_command_district(latency_s=1)
+    day, night = simulation.coordinators
+    for node in day, night:
+        simulation.crash_node(node)
+    simulation.restart_node(day)
+    arbiter, replica = FeedArbiter(day.node.replica, lambda: day.host.now_s), day.node.replica
+    delay_s = 0
+    for second in range(stable_s + 120):
+        if second >= stable_s and second % 12 in (0, 2):  # A connection, and its registration 2 s later.
+            call_node(day, replica.handle_uplink_ready if second % 12 else replica.handle_uplink_connected)
+        simulation.advance_time(1)
+        delay_s = 0 if arbiter.acquire_feed(None) else delay_s + 1
+        assert second < stable_s or delay_s <= delay_s_max

@@ -11,6 +11,7 @@ from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.store.positions import Position, list_newest_positions, list_shared_position_senders
 
 POLL_INTERVAL_S = 1.0
+_START_WAIT_S_MAX = 45.0  # For a slow peer's first reply.
 
 
 class FeedArbiter:
@@ -21,6 +22,7 @@ class FeedArbiter:
     ) -> None:
         self._replica = replica
         self._get_time_s = get_time_s
+        self._start_deadline_s = get_time_s() + _START_WAIT_S_MAX
 
     @property
     def is_isolated(self) -> bool:
@@ -29,11 +31,18 @@ class FeedArbiter:
     def acquire_feed(self, server_name: str | None, is_working: bool = True) -> bool:
         """`server_name` must be equal only for the same map server. With None, no other node takes over."""
         replica = self._replica
-        if replica and replica.is_log_incomplete(self._get_time_s()):
+        if replica and (self._is_starting(replica) or replica.is_catching_up):
             return False  # The cancellation of an SOS may be still to come.
         if replica is None or server_name is None:
             return True
         return replica.acquire_lease(sha256(server_name.encode()).digest(), self._get_time_s(), is_working)
+
+    def _is_starting(self, replica: Replica) -> bool:
+        """A slow peer is awaited only once, because a flapping uplink would renew that wait without end."""
+        now_s = self._get_time_s()
+        if not replica.is_log_incomplete(now_s):
+            self._start_deadline_s = now_s
+        return now_s < self._start_deadline_s
 
     def is_fix_obsolete(self, server_name: str | None, position: Position) -> bool:
         """Return whether another coordinator forwards a newer fix, which it has received privately."""
