@@ -13,6 +13,6 @@
 - **Cost of those.** After a start, a request can wait 45 s for the registration and 45 s for a peer. A lone coordinator's first proofs wait 40% longer. 0.3.0 ignores the fragments, and shows them as its log's `last_error`.
 - **Limit.** A coordinator that is reconnecting after an outage, or has not yet heard a peer that has just connected, is alone and does not wait.
 - **Follow-up.** The tester of this change, a model, found that a restarted coordinator with a fast uplink took a slow peer for absent. 0.4.0 stored the slowest round trip. That left a peer that the disk had never measured, and one that was off during one join, after which the value was forgotten.
-- **Fix of that remainder.** No measurement can tell an absent peer from one that has started or become slow since. After each registration, the wait therefore lasts until every peer has been heard, or for the 32 s that a first reply takes on the slowest supported uplink. Any peer's copy still ends it at once. Registrations in quick succession extend it to at most 64 s, so that an unstable uplink cannot hold the proofs for ever. The tests have `restarted_coordinator_waits` in their names.
+- **Fix of that remainder.** No measurement can tell an absent peer from one that has started or become slow since. After each registration, the wait therefore lasts until every peer has been heard, or for the 32 s that a first reply takes on the slowest supported uplink. Any peer's copy still ends it at once. Registrations in quick succession extend it to at most 64 s, so that an unstable uplink cannot hold the proofs for ever (bug 19.54, which has the remainder). The tests have `restarted_coordinator_waits` in their names.
 - **Rejected.** Gateways could report which coordinators they have heard, but they hear one only once a minute, and may be off too.
 - **Cost of that.** If the roster has several coordinators and only one runs, its proofs and responses wait until 32 s after each connection, instead of about 3 s. It shows and sends the messages meanwhile.

@@ -275,3 +275,44 @@ def test_lone_coordinator_sends_an_order_and_an_acknowledgement_while_it_waits_f
     submit_message(base, handheld.address, "Stay there")
     simulation.wait_until(lambda: len(handheld.list_inbox_contents()) == 2, 15)
     assert base.node.replica.commits.list_pending_keys()
+
+
+def reset_uplink(node):
+    node.host.close_connection()
+    node.node.handle_uplink_closed(node.host.now_s)
+    node.host.schedule_timer()
+
+
+@pytest.mark.parametrize(("latency_s", "interval_s"), [(0.08, 5), (0.08, 16), (0.5, 12), (0.5, 16)])
+def test_lone_coordinator_whose_uplink_is_reset_at_intervals_proves_a_message(latency_s, interval_s):
+    simulation = create_command_district(latency_s=latency_s)
+    (base, peer), handheld = simulation.coordinators, simulation.handhelds[0]
+    simulation.crash_node(peer)
+    simulation.advance_time(100)
+    message_id = submit_message(handheld, COMMAND_RECIPIENT, "Glove found")
+    for _ in range(400 // interval_s):
+        reset_uplink(base)
+        simulation.advance_time(interval_s)
+    assert handheld.get_status(message_id) == "delivered"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an unstable uplink must not hold every proof")
+def test_coordinator_with_an_unstable_uplink_waits_for_a_slow_peer_that_it_has_not_heard():
+    simulation = create_command_district()
+    (base, peer), handheld = simulation.coordinators, simulation.handhelds[0]
+    for node in base, peer:
+        simulation.crash_node(node)
+    simulation.restart_node(base)
+    for _ in range(6):
+        simulation.advance_time(15)
+        reset_uplink(base)
+    base.host.close_connection()
+    with patch.object(base.host, "open_connection"):
+        simulation.restart_node(peer)
+        delay_log_messages(simulation, peer, 9)
+        simulation.advance_time(5)
+    reset_uplink(base)
+    simulation.wait_until(lambda: base.node.has_uplink)
+    order_id = submit_message(base, handheld.address, "Return")
+    simulation.wait_until(lambda: not base.node.replica.commits.list_pending_keys())
+    assert peer.store.has_outbox_message(order_id)

@@ -195,10 +195,10 @@ class Replica:
             self._slow_reply_deadline_s = now_s + _SLOW_REPLY_TIMEOUT_S_MAX
 
     def handle_uplink_ready(self, now_s: float) -> None:
+        if now_s >= self._ready_at_s + _FIRST_REPLY_WAIT_S_MAX:  # The uplink has not just reconnected.
+            self._first_reply_limit_s = now_s + _FIRST_REPLY_WAIT_S_MAX
         self._ready_at_s = now_s
         self._heard_peers.clear()
-        if now_s >= self._first_reply_deadline_s:
-            self._first_reply_limit_s = now_s + _FIRST_REPLY_WAIT_S_MAX
         self._first_reply_deadline_s = min(now_s + _FIRST_REPLY_TIME_S_MAX, self._first_reply_limit_s)
         timeout_s = _REPLY_ROUND_TRIP_COUNT * (now_s - self._connected_at_s)
         if self._stored_round_trip_s:
@@ -335,7 +335,8 @@ class Replica:
         is_first_reply_due = self._active_at_s >= self._first_reply_deadline_s
         if not (is_first_reply_due or self._heard_peers.issuperset(self._list_peers())):
             return True
-        is_early = self._active_at_s < self._slow_reply_deadline_s
+        is_unstable = self._ready_at_s > self._first_reply_limit_s  # Each registration would renew the wait.
+        is_early = self._active_at_s < self._slow_reply_deadline_s and not is_unstable
         return bool(self._awaited_peers or (is_early and self._list_peers()))
 
     def _is_reply_expected(self, now_s: float) -> bool:
