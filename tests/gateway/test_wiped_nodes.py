@@ -34,6 +34,8 @@ def test_wiped_handheld_takes_its_path_from_a_gateway_that_forgot_it(
     simulation.advance_time(downtime_s)
     simulation.restart_node(handheld)
     simulation.advance_time(600)
+    backbone = simulation.runner.backbone
+    assert backbone.connections[backbone.hub.get_path_connection(handheld.address)].name == "gateway1"
     message_id = outsider.send_text(handheld.address, "Road is open")
     simulation.wait_until(lambda: outsider.get_status(message_id) is MessageStatus.RECEIVED, timeout_s=60)
     simulation.assert_promises_kept()
