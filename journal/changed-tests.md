@@ -70,3 +70,50 @@ These statements in the documents became weaker:
 | Both | A revoked author's order fails within seconds instead of at once. An expired one can stay pending for 42 s after a start, or 10 minutes with an unverifiable proof. |
 | Both, in wording only | SOS repetitions and outsiders' first proofs now state the exceptions that other pages already had. |
 | 5c3f3af | A gateway with failed flash refuses emergencies to outsiders. A response has no limit of 12 s. Roster chunks get 40% of a duty cycle instead of half. |
+
+## Changes after eb9421f
+
+A model that wrote none of these changes read the diff of the tests, the testbed and the documents. It also ran the replaced tests of the simulator and the rigs on 0.5.0, and their replacements on 0.4.0.
+No limit, seed or workload of a benchmark or of CI changed, and no passing case became an expected failure.
+
+| Test | Verdict |
+| --- | --- |
+| `gateway/test_wiped_nodes.py` | Not as strict. The rig's stub cannot look up its own announce, so the move to the simulator is right. But the old test required the hub's path after 600 s, and the new one gave an outsider's retries 60 s more. The reviewer restored that assertion, which passes. |
+| `incident/test_second_copy.py`, a peer that is off | A limit grew from 10 to 35 s, which is the cost of a fix. A peer that was off can return on a slow uplink, so the old limit required a confirmation without its copy. The new test adds that case, which fails with 0.4.0. |
+| `gateway/test_outsider_replies.py`, two tests | As strict. The 4,600 queued bytes are now outsiders' own, because members' bytes no longer limit replies. The counts are unchanged. |
+| `messaging/delivery/test_absent_recipients.py` and `incident/test_sos_ends.py`, one expected failure each | As strict. Both moved to the simulator, and still fail in `MemberNetwork`, which drops the broadcasts that the fixes use. They keep their 300 and 1,800 s, and all nine new cases fail with 0.4.0. |
+| `console/test_concurrent_use.py`, the timeout of an order | As strict. It counted the timers of a mechanism that is gone. `test_second_copy_wait.py` withholds a node's confirmation for the same 40 s. |
+| `console/test_unconfirmed_text.py` | As strict. The exact value now has the line break that was typed. |
+| `provisioning/test_unsaved_revocation.py` | As strict. The expected failure keeps its body under a narrower name. |
+| The checker's P3 | Stricter: it also counts items. The measurement skips the reader of `announces.bin`, which holds no data, as it skips the flash. |
+| `gateway/test_outsider_limits.py`, `gateway/test_outsider_paths.py`, `incident/test_equal_views.py`, `incident/test_shared_views.py`, `node/test_backup_faults.py`, `provisioning/test_large_updates.py`, `testbed/test_state_checker.py`, `upgrade/` | They keep every old case, and have more. |
+| `daemon/test_feeds.py`, `daemon/test_feed_failures.py`, a draft in `console/test_concurrent_use.py`, `provisioning/test_distribution.py`, `radio/test_link_layer.py`, `support/` | No assertion is weaker. They use a hub for each test, wait for a confirmation, or follow an internal interface. |
+
+The checker's `congested` did not change, but the promise became stricter. It still excuses a refusal at 4,500 bytes of all packets, because the status does not list outsiders' bytes.
+Only `test_contact_s_replies_use_the_whole_radio_queue` tests that members' bytes do not count.
+
+Three earlier changes had no review:
+
+| Commit | Verdict |
+| --- | --- |
+| db06dfb, the checker's `backbone_down` | Stricter. Only a connection that has opened a tunnel is excused, and a probe opens none. Its test fails without that condition. |
+| a035dd5, a lock in the stock peer | As strict. lxmf 0.6.2 never sets the flag that guards `process_outbound`, so two threads can run it. The lock changes no packet, timeout or assertion. |
+| eb9421f, the expected failure `joins_another_tree` | Sound, although it did not name the exception. With 0.4.0 both cases fail on the 120 s for a delivery. They now pass with the same body. |
+
+Every expected failure is strict. With `--runxfail`, each one outside `test_stability.py`, which is unchanged, failed on its bug's assertion in two runs with different hash seeds.
+One would have outlasted a fix: the tenth reply of `only_copy_of_a_reply` counted as a flood, also in 0.4.0. With the reviewer's nine replies it passes with 0.4.0 and fails at the seventh, so it shows a regression.
+
+These statements in the documents became weaker:
+
+| Weaker than | Statement |
+| --- | --- |
+| f8f1a7b and eb9421f | P5: outsiders' replies no longer go ahead of handhelds' messages for 45 s in every 120 s. |
+| Both | P5: a contact's reply with the size of an unproven one can be 35 s late, or be lost if it is sent only once. The filter for retries used to exempt contacts. |
+| Both | A coordinator that hears no peer withholds responses and proofs for 32 to 64 s after each connection, and its feeds for up to 45 s after a start. |
+| Both | An expired order can stay pending for 64 s while the uplink keeps reconnecting. eb9421f said 42 s. |
+| Both | A gateway with many links has handhelds close one that has been idle for 30 s. A deferred public call sign can take 6 hours. An incident can be archived only once. |
+| Both | A gateway shows `no_modem` only while it still hears a node that does not acknowledge. The console ignores a click for 0.8 s after an alert has moved. |
+| Both, for behavior that was already so | A replayed tunnel packet diverts a node's packets. A silent TAK failure starts the handover only at the next event. The other hub knows a handheld only during its lease. |
+
+The other differences from f8f1a7b are in the previous section. A membership request again returns only once the update is stored.
+The reviewer removed the guide's limit of 42 revocations, and corrected five statements that disagreed with the code, another page or a known issue.
