@@ -89,7 +89,13 @@ def _find_notice_copy(store: MessageStore, message: InboxMessage, order: Written
         *(notice.kind not in _ANSWER_KINDS, message.author, _EPOCH_KEYS, order.key, message.message_id),
     )
     if notice.kind is NoticeKind.TEAM and message.is_to_command:  # Each report of a handheld is an event.
-        return next((copy for copy in copies if copy.message_id == message.message_id), None)
+        copies = store.select_inbox(
+            "WHERE notice_kind = 'team' AND notice_id = ? AND +sender = ?"
+            " AND (message_id = ? OR order_key % ? = ? AND created_at_s = ?)",
+            *(notice.notice_id, message.sender, message.message_id),
+            *(_EPOCH_KEYS, order.key, message.created_at_s),
+        )
+        return next(iter(copies), None)
     for copy in copies:
         shorter_text, longer_text = sorted((get_notice(copy).text, notice.text), key=len)
         # A repetition of an SOS may have only the start of its text.

@@ -1,0 +1,9 @@
+# A resent report of a team was shown twice
+
+- **Found by** the tester of the operator's tools, a model, in recorded histories of real processes.
+- **Symptom.** A handheld resent a report to `command` whose proof it had not got. The coordinators listed both.
+- **Cause.** Each report is an event, so only an equal message id made it a copy. A resend has another id.
+- **Fix.** An equal order key and creation time, which a resend keeps, also make it a copy.
+- **Test.** `tests/incident/test_resent_team_report.py`, simulated.
+- **Cost.** None.
+- **Open.** A report that follows one of a later assignment is stored under a lower key, so its resend is still listed again. The creation time alone would merge distinct reports of one second. The case `superseded_report` is the expected failure.
