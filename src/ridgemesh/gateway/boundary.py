@@ -319,6 +319,7 @@ class Boundary:
             self._router.dispatcher.repeat_packets(None, now_s)
             if self._session.connection_count > 1:  # A restart erases which proofs have arrived.
                 self._outbound.report_lost_connection(now_s)
+                self._outbound.reclaim_contacts(now_s)
             self._paths.start_sweeps(now_s)
             self._alerts.offer_copies(now_s)
         else:

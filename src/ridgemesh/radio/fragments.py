@@ -1,6 +1,7 @@
 """Splitting of long packets where they enter the radio network, and reassembly where they leave it."""
 
 import struct
+from collections.abc import Iterable
 from typing import NamedTuple
 
 from ridgemesh.core.arena import Arena
@@ -13,6 +14,7 @@ from ridgemesh.radio.wire.frame import Hop
 _HEADER = struct.Struct(">B2sB")  # packet kind, transfer id, index and count - 1 in 4 bits each
 _PATH_REQUEST_BYTES = 1 + ADDRESS_BYTES
 _REASSEMBLY_BYTES = 1024  # The largest packet at the smallest MTU, or the first halves of six others.
+_OUTSIDER_REPLY_KINDS = PacketKind.OUTSIDER_DATA, PacketKind.OUTSIDER_PROOF, PacketKind.LINK
 
 
 class Fragment(NamedTuple):
@@ -80,6 +82,25 @@ def split_fragment(packet: Packet) -> Fragment:
         return Fragment(PacketKind(kind), transfer_id, position >> 4, (position & 0x0F) + 1, data)
     except (struct.error, ValueError) as error:
         raise MalformedPacketError(f"invalid fragment header: {error}") from error
+
+
+def list_outsider_packets(parts: Iterable[Packet]) -> list[Packet]:
+    """Return the outsiders' packets that `parts`, which are for one handheld, contain in full."""
+    transfers: dict[bytes, dict[int, bytes]] = {}
+    packets = []
+    for packet in parts:
+        if packet.kind is PacketKind.FRAGMENT:
+            fragment = split_fragment(packet)
+            pieces = transfers.setdefault(fragment.transfer_id, {})
+            pieces[fragment.fragment_index] = fragment.data
+            if len(pieces) < fragment.fragment_count:
+                continue
+            packet = packet._replace(
+                kind=fragment.kind, payload=b"".join(map(pieces.__getitem__, sorted(pieces)))
+            )
+        if packet.kind in _OUTSIDER_REPLY_KINDS:
+            packets.append(packet)
+    return packets
 
 
 class Reassembler:

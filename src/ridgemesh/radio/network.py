@@ -24,7 +24,7 @@ from ridgemesh.radio.access.modem import Modem
 from ridgemesh.radio.clock import MeshClock, compute_time_scale
 from ridgemesh.radio.context import RadioContext
 from ridgemesh.radio.duty_cycle import DutyCycleLimiter
-from ridgemesh.radio.fragments import fragment_packet
+from ridgemesh.radio.fragments import fragment_packet, list_outsider_packets
 from ridgemesh.radio.link.layer import LinkLayer
 from ridgemesh.radio.link.queue import EntryState, QueueEntry, compute_digest
 from ridgemesh.radio.routing.forwarder import Forwarder
@@ -295,16 +295,24 @@ class RadioNetwork:
         """Note that another gateway serves the handheld, and give back the packets that it can take over."""
         self._get_relay_router().handheld_routes.set_presence(short_address, Presence.DEPARTED)
         queue = self._link.queue
+        entries = [
+            entry
+            for entry in queue.list_entries()
+            if entry.destination == short_address and entry.state < EntryState.RETAINED
+        ]
         packets = {
             entry: packet
-            for entry in queue.list_entries()
-            if entry.destination == short_address
-            and entry.state in (EntryState.WAITING, EntryState.SENT)
-            and entry.kind in (PacketKind.MESSAGE, PacketKind.PROOF)
+            for entry in entries
+            if entry.kind in (PacketKind.MESSAGE, PacketKind.PROOF)
+            and entry.state != EntryState.IN_MODEM
             and not parse_aggregate_proof(packet := queue.read_packet(entry))
         }
-        self._link.remove_entries(packets, now_s)
-        return list(packets.values())
+        replies = list_outsider_packets(
+            queue.read_packet(entry) for entry in entries if entry.source == UPLINK_ADDRESS
+        )
+        reply_entries = {entry for reply in replies for entry in self._find_entries(reply)}
+        self._link.remove_entries([*packets, *reply_entries], now_s)
+        return [*packets.values(), *replies]
 
     @property
     def answered_s(self) -> float:

@@ -91,6 +91,19 @@ class OutboundForwarder:
                 with suppress(MentionRefusedError):
                     self._record_source(handheld, listing, now_s)
 
+    def reclaim_contacts(self, now_s: float) -> None:
+        """Claim the handhelds that await an outsider's reply, as their relays will when they list them.
+
+        A peer that served them through this gateway's radio loses its route once the uplink is back.
+        """
+        for address, entry in list(self._whitelist.iterate_locals()):
+            is_conceded = entry.has_outsider_contact and not entry.is_attached
+            if is_conceded and (handheld := self._channel.roster.find_member(address)):
+                short_address = handheld.short_address
+                if relay := self._attachments.radio.get_working_relay(short_address):
+                    listing = Packet(PacketKind.ATTACH, relay, UPLINK_ADDRESS, short_address.to_bytes(2))
+                    self.receive_radio_packet(listing, now_s)
+
     def receive_hand_off(self, packet: Packet, now_s: float) -> bool:
         """Forward a `packet` from another gateway's radio. Return False if this one lacks its state too."""
         handheld = self._channel.roster.get_member(packet.source)

@@ -220,6 +220,8 @@ class Attachments:
                     packets += self.radio.remove_route(handheld, now_s)  # A route can outlast the lease.
             elif entry.is_attached and not self._is_superseded(entry, peer, observation, now_s):
                 newer_observations.append(Observation(handheld, self._get_age_s(handheld, entry, now_s)))
+                if entry.has_outsider_contact and not observation.is_recent:  # `peer` may have been offline.
+                    self.send_outsider_contact([peer], handheld, now_s)
             elif entry.is_attached or observation.is_recent or batch.lease_ticks:
                 if entry.is_attached and entry.has_outsider_contact:
                     self.send_outsider_contact([peer], handheld, now_s)

@@ -1,0 +1,56 @@
+"""An outsider's reply that is queued at a gateway when another one takes its handheld."""
+
+from random import Random
+
+import pytest
+from support.simulation import create_chain, create_simulation
+from support.traffic import assert_delivered, wait_until_online
+
+
+def assert_single_reply_arrives(
+    delay_s, text_bytes, seed=1, is_contact_in_outage=False, is_handheld_new=False
+):
+    """gateway0 relays for gateway1 during an outage. The outsider replies `delay_s` after its end."""
+    links = create_chain("gateway1", "gateway0", "relay0", "handheld0")
+    simulation = create_simulation(
+        seed, links=links, backbone={"announces_per_s": 0.1}, outsider_count=1, startup_s=0
+    )
+    (handheld,), (outsider,), gateway = simulation.handhelds, simulation.outsiders, simulation.gateways[0]
+    if is_handheld_new:
+        simulation.crash_node(handheld)
+    simulation.advance_time(120)
+    if is_contact_in_outage:
+        simulation.runner.backbone.start_outage(gateway.name)
+    if is_handheld_new:
+        simulation.advance_time(60)
+        simulation.restart_node(handheld)
+    assert_delivered(simulation, handheld, outsider, 300)
+    assert_delivered(simulation, outsider, handheld, 300)
+    if not is_contact_in_outage:
+        simulation.runner.backbone.start_outage(gateway.name)
+    simulation.advance_time(70)
+    simulation.runner.backbone.end_outage(gateway.name)
+    wait_until_online(simulation, gateway)
+    simulation.advance_time(delay_s)
+    outsider.send_text(handheld.address, Random(seed).randbytes(text_bytes).hex())
+    simulation.advance_time(3)
+    simulation.crash_node(outsider)  # It sends no retry.
+    simulation.wait_until(lambda: len(handheld.list_inbox_contents()) == 2, 90)
+
+
+@pytest.mark.parametrize("is_contact_in_outage", [False, True])
+@pytest.mark.parametrize(("delay_s", "text_bytes"), [(0, 5), (8, 100)])
+def test_single_reply_arrives_after_the_uplink_of_a_joined_gateway_returns(
+    delay_s, text_bytes, is_contact_in_outage
+):
+    assert_single_reply_arrives(delay_s, text_bytes, 3, is_contact_in_outage)
+
+
+def test_queued_reply_follows_a_handheld_that_started_during_the_outage():
+    assert_single_reply_arrives(8, 5, 1, is_contact_in_outage=True, is_handheld_new=True)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the gateways hold different fragments of it")
+def test_reply_in_transit_reaches_a_handheld_that_started_during_the_outage():
+    for seed in range(1, 7):
+        assert_single_reply_arrives(0, 5, seed, is_contact_in_outage=True, is_handheld_new=True)
