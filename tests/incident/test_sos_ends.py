@@ -16,11 +16,13 @@ from ridgemesh.daemon.feeds.cot_feed import CotFeed
 from ridgemesh.daemon.feeds.sources import FeedArbiter
 from ridgemesh.gateway.alert_cache import ALERT_COUNT_MAX
 from ridgemesh.incident.alert_backup import compute_end_id
+from ridgemesh.incident.groups import GroupService
 from ridgemesh.incident.log_entries import MessageEntry
 from ridgemesh.incident.sos import SOS_EXPIRY_S, SosService
 from ridgemesh.incident.team_changes import TeamService
 from ridgemesh.messaging.delivery.records import MessageRecord, encode_record
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, Location, Notice, NoticeKind, get_notice
+from ridgemesh.messaging.notices import resend_message
 from ridgemesh.messaging.store.notices import list_received_copies, list_sent_copies
 from ridgemesh.messaging.store.positions import Position
 from ridgemesh.messaging.store.tracks import TrackReader
@@ -588,3 +590,29 @@ def test_reopening_reaches_another_team_if_its_author_then_stops(is_neighbor_off
         simulation.restart_node(neighbor)
     simulation.advance_time(900)
     assert list_states(neighbor.node) == ["acknowledged"]
+
+
+def test_frequent_group_messages_do_not_block_the_broadcast_of_a_closure():
+    simulation, _ = close_destroyed_radios_alert()
+    base, neighbor = simulation.coordinators[0], simulation.handhelds[1]
+    for _ in range(7):
+        call_node(base, GroupService(base.node.messenger).send_group_message, None, "Report")
+        simulation.advance_time(100)
+    assert list_states(neighbor.node) == ["closed"]
+
+
+def test_resent_closure_ends_a_reopened_sos_everywhere():
+    """The resend has the order key of its original, which precedes that of the reopening."""
+    simulation, notice_id = close_destroyed_radios_alert()
+    (author, peer), (sender, neighbor, _) = simulation.coordinators, simulation.handhelds
+    revoke_node(simulation, author, publisher=peer)
+    simulation.advance_time(200)
+    simulation.restart_node(sender)
+    simulation.wait_until(lambda: list_states(peer.node) == ["open"], 600)
+    call_node(peer, SosService(peer.node.messenger).acknowledge_alert, notice_id)
+    simulation.wait_until(lambda: list_states(neighbor.node) == ["acknowledged"], 300)
+    simulation.crash_node(sender)
+    (closure,) = list_sent_copies(peer.store, NoticeKind.SOS_CLOSE, notice_id)
+    call_node(peer, resend_message, peer.node.messenger, closure)
+    simulation.advance_time(400)
+    assert list_states(peer.node) == list_states(neighbor.node) == ["closed"]

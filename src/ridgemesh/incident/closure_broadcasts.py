@@ -20,6 +20,7 @@ _PROOF_TIMEOUT_S = 90.0  # A sender that has the closure passes it on with less 
 _AUTHOR_TIMEOUT_S = 90.0  # The author of a reopening has this long to withdraw it before the others do.
 _INTERVAL_MIN_S, _INTERVAL_MAX_S = 480.0, 3600.0  # A relay ignores an earlier repetition.
 _GROUP_MESSAGE_TIME_S = 120.0  # A broadcast in this time would cancel the remaining copies of a call-out.
+_DEFERRAL_COUNT_MAX = 5  # Of consecutive polls, so that frequent group messages block no broadcast.
 
 
 class ClosureBroadcaster:
@@ -34,6 +35,7 @@ class ClosureBroadcaster:
         self._restore_record = restore_record
         self._due_times_s: dict[bytes, float] = {}  # By message id.
         self._withdrawal_times_s: dict[bytes, float] = {}  # Likewise.
+        self._deferral_count = 0
 
     def handle_submission(self, notice: Notice, now_s: float) -> None:
         """Broadcast a reopening at once, because no other coordinator takes over a delivered message."""
@@ -72,11 +74,14 @@ class ClosureBroadcaster:
         due_times_s = self._due_times_s = {
             answer.message_id: self._due_times_s.get(answer.message_id, -math.inf) for answer in answers
         }
+        deferral_count, self._deferral_count = self._deferral_count, 0
         for answer in sorted(answers, key=lambda answer: due_times_s[answer.message_id]):
             age_s = steady_s - get_steady_time_s(answer)
             if due_times_s[answer.message_id] > now_s or not self._needs_broadcast(answer, age_s):
                 continue
-            if has_sent_group_message(store, steady_s - _GROUP_MESSAGE_TIME_S):
+            is_deferrable = deferral_count < _DEFERRAL_COUNT_MAX
+            if is_deferrable and has_sent_group_message(store, steady_s - _GROUP_MESSAGE_TIME_S):
+                self._deferral_count = deferral_count + 1
                 return
             if self._messenger.broadcasts.send_to_district(self._restore_record(answer), now_s):
                 due_times_s[answer.message_id] = now_s + min(max(age_s, _INTERVAL_MIN_S), _INTERVAL_MAX_S)
