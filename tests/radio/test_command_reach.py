@@ -62,3 +62,16 @@ def test_handheld_of_a_post_reaches_an_outsider_through_the_other_tree():
 def test_handheld_of_a_post_with_another_timebase_reaches_an_outsider():
     simulation, handheld, _ = start_post(create_chain("gateway0", "handheld0", "gateway1"), True)
     assert_delivered(simulation, handheld, simulation.outsiders[0])
+
+
+@pytest.mark.parametrize("relays", [[], ["relay0"]])
+def test_gateway_that_restarts_after_the_last_coordinator_stops_joins_no_tree_on_its_hub(relays):
+    links = create_chain("gateway1", *relays, "gateway0", "handheld0")
+    simulation = create_simulation(links=links, backbone=IDLE_BACKBONE, startup_s=300)
+    gateway = simulation.gateways[0]
+    simulation.crash_node(simulation.coordinators[0])
+    reboot_nodes(simulation, [gateway])
+    simulation.advance_time(20)
+    for _ in range(50):
+        simulation.advance_time(2)
+        assert not gateway.node.radio.parent

@@ -35,6 +35,7 @@ class CommandReach:
         self._mask = 0  # The relays whose last beacon had `NO_COMMAND_NONCE`.
         self._secondary_mask = 0  # Likewise for `SECONDARY_ROUTE_NONCE`.
         self._claim_mask = 0  # Likewise for `reaches_command`.
+        self._peer_mask = 0  # The gateways that were heard on this gateway's current uplink connection.
         self._difference_start_s = math.inf
         self._has_alternative = False
 
@@ -77,6 +78,15 @@ class CommandReach:
     def claims_command(self, relay: int) -> bool:
         """Only a gateway records the claims."""
         return bool(self._claim_mask & self._get_bit(relay))
+
+    def record_peer(self, gateway: int) -> None:
+        self._peer_mask |= self._get_bit(gateway)
+
+    def clear_peers(self) -> None:
+        self._peer_mask = 0
+
+    def shares_hub(self, gateway: int) -> bool:
+        return bool(self._peer_mask & self._get_bit(gateway))
 
     def has_secondary_route(self, relay: int) -> bool:
         return bool(self._secondary_mask and self._secondary_mask & self._get_bit(relay))

@@ -107,6 +107,7 @@ class PeerGateways:
         message_type, timebase_id, mesh_time_s = _HEADER.unpack_from(content)
         if not 0 <= mesh_time_s < MESH_TIME_MAX_S:
             raise MalformedPacketError(f"radio message of {peer=} has {mesh_time_s=}")
+        self._router.command_reach.record_peer(peer)
         self._router.receive_peer_time(timebase_id, mesh_time_s, now_s)
         body = content[_HEADER.size :]
         if message_type == _MessageType.FRAME:

@@ -98,6 +98,8 @@ class RelayRouter(Router):
         self._is_uplink_available = is_available
         if is_available:
             self.is_recovering_routes, self._recovery_start_s = True, now_s
+        else:
+            self.command_reach.clear_peers()
         self._update_parent(now_s)
 
     def create_advertisement(self, congestion_level: float, now_s: float) -> Advertisement:
@@ -174,7 +176,7 @@ class RelayRouter(Router):
             return False
         skips_hold_down = self.is_command_reachable or neighbor.address == self.parent
         return (self.is_uplink_isolated and reach.has_alternative) or (
-            skips_hold_down and reach.claims_command(neighbor.address)
+            skips_hold_down and reach.claims_command(neighbor.address) and not reach.shares_hub(neighbor.root)
         )
 
     def _select_parent(self, candidates: list[Neighbor], move_count: float, now_s: float) -> int:
