@@ -128,3 +128,9 @@ def test_merge_of_a_newer_backup_keeps_its_clock_checkpoint(base):
     run_line("restore copy base")
     with closing(open_database(base / DATABASE_NAME)) as database:
         assert read_checkpoint(MessageStore(database)) == checkpoint
+
+
+def test_merge_restores_missing_presigned_announces(base):
+    Path("copy/announces.bin").write_bytes(b"announces")
+    run_line("restore copy base")
+    assert (base / "announces.bin").read_bytes() == b"announces"

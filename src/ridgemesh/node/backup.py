@@ -95,6 +95,8 @@ def _list_lost_files(backup: NodeLayout, layout: NodeLayout) -> list[Path]:
             read_file(path)
         except InputError:
             paths.append(path)
+    if not layout.announces.exists():
+        paths.append(layout.announces)
     return [path for path in paths if (backup.directory / path.name).exists()]
 
 

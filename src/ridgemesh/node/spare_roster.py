@@ -19,12 +19,17 @@ class SpareRosterFiles:
         self._paths = [directory / f"roster.spare-{index}" for index in range(2)]  # The unused one first.
 
     def reserve_space(self, roster_bytes: int) -> None:
-        """Extend both files for the successors of a roster of `roster_bytes`, if the disk has that space."""
+        """Extend both files for the successors of a roster of `roster_bytes`, if one can still be saved."""
+        target_bytes = roster_bytes + _GROWTH_BYTES
+        reserved_bytes = sum(path.stat().st_size for path in self._paths if path.exists())
+        usage = os.statvfs(self._paths[0].parent)
+        if usage.f_bavail * usage.f_frsize + reserved_bytes < (len(self._paths) + 1) * target_bytes:
+            return
         for path in self._paths:
             with suppress(OSError), open(path, "ab", opener=partial(os.open, mode=0o600)) as file:
                 size_bytes = file.tell()
                 try:
-                    os.posix_fallocate(file.fileno(), 0, roster_bytes + _GROWTH_BYTES)
+                    os.posix_fallocate(file.fileno(), 0, target_bytes)
                 except OSError:
                     file.truncate(size_bytes)
                     raise
