@@ -151,3 +151,13 @@ def test_path_responses_that_a_stranger_causes_take_at_most_two_percent(is_lxmf_
         rig.advance_time(80)
     airtime_s = sum(len(packet.payload) for packet in responses) / 125
     assert airtime_s <= 0.02 * 20 * 80 + 12  # With the burst, and the response that exceeds it.
+
+
+@pytest.mark.parametrize("duty_cycle_percent", [1, 10])
+def test_low_duty_cycle_s_backlog_defers_a_lookup(duty_cycle_percent):
+    rig, gateway, handheld = create_attached_rig(gateway_count=1)
+    backlog, gateway.is_queue_stalled = gateway.boundary.backlog, True
+    backlog._parameters = replace(backlog._parameters, duty_cycle_percent=duty_cycle_percent)
+    gateway.radio_packets += [Packet(PacketKind.PROOF, 1, handheld, bytes(65))] * 20
+    response = request_path(gateway, handheld, generate_identity(rig.random))
+    assert bool(gateway.inject_packet(response)) == (duty_cycle_percent == 10)

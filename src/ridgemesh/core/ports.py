@@ -78,6 +78,11 @@ class RadioParameters:
             airtime_s += (packet_count - 1) * self.lora.compute_payload_s(LORA_PACKET_BYTES_MAX)
         return airtime_s
 
+    @property
+    def allows_overtaking(self) -> bool:
+        """Whether the duty cycle leaves airtime for packets beside a backlog of outsiders' replies."""
+        return self.duty_cycle_percent >= 10
+
     def get_drain_time_s(self, size_bytes: int) -> float:
         """Return the least time in which the duty cycle lets a node transmit a backlog of `size_bytes`."""
         return 8 * size_bytes / self.bitrate_bps * (100 / self.duty_cycle_percent)

@@ -47,6 +47,7 @@ from ridgemesh.gateway.whitelist.filter import BoundaryFilter, Verdict
 from ridgemesh.gateway.whitelist.handheld_cache import ATTRIBUTE_BYTES_MAX, HandheldCache
 from ridgemesh.gateway.whitelist.journal import Journal
 from ridgemesh.gateway.whitelist.tables import Whitelist
+from ridgemesh.radio.fragments import is_lookup_part
 
 RADIO_STATE_BYTES_MIN = 11_100
 
@@ -171,6 +172,8 @@ class Boundary:
     def receive_radio_packet(self, packet: Packet, now_s: float) -> bool:
         """Handle an authenticated packet. Return False if the radio must not acknowledge it."""
         self._inbound.airtime.observe_outbound_packet(packet)
+        if is_lookup_part(packet) and not packet.is_emergency and self.backlog.must_defer_lookup():
+            return True  # The handheld asks again.
         return self._outbound.receive_radio_packet(packet, now_s)
 
     def admits_member_packets(self, handheld: int) -> bool:

@@ -47,13 +47,15 @@ class RadioBacklog:
         if packet.is_emergency:
             return False
         radio = self._attachments.radio
-        member_packets = filterfalse(is_outsider_content, radio.list_waiting_packets())
-        if self._compute_drain_time_s(member_packets) > _MEMBER_DRAIN_TIME_MAX_S:
+        packets: Iterable[Packet] = radio.list_waiting_packets()
+        if self._parameters.allows_overtaking:
+            packets = filterfalse(is_outsider_content, packets)
+        if self._compute_drain_time_s(packets) > _MEMBER_DRAIN_TIME_MAX_S:
             return True
         # A gateway has little room for copies, and its packet has already cost the airtime to get there.
         if not is_from_coordinator:
             return False
-        member_bytes = radio.queued_bytes - radio.queued_outsider_bytes
+        member_bytes = radio.queued_bytes - radio.queued_outsider_bytes * self._parameters.allows_overtaking
         if packet.kind == PacketKind.PROOF:
             return member_bytes > _PROOF_BACKLOG_BYTES
         if member_bytes > CONGESTED_BACKLOG_BYTES:
@@ -64,6 +66,14 @@ class RadioBacklog:
             if other.kind in _MESSAGE_KINDS and _classify_message(other) == _classify_message(packet)
         )
         return waiting_bytes >= _CLASS_BACKLOG_BYTES
+
+    def must_defer_lookup(self) -> bool:
+        """Return whether a path response, which cannot be refused, would wait too long for the duty cycle."""
+        packets = self._attachments.radio.list_waiting_packets()
+        return (
+            not self._parameters.allows_overtaking
+            and self._compute_drain_time_s(packets) > _MEMBER_DRAIN_TIME_MAX_S
+        )
 
     def is_drain_time_exceeded(self) -> bool:
         """Return whether another reply would wait too long."""

@@ -53,10 +53,12 @@ def _rank_with_age(
         entry.kind in (PacketKind.GATEWAY_CONTROL, PacketKind.FRAGMENT)
         and is_lookup_part(link.queue.read_packet(entry))
     )
-    if is_awaited and entry.is_unsent_downward:
+    if is_awaited and entry.is_unsent_downward and context.parameters.allows_overtaking:
         return min(rank_entry(entry), 1), -math.inf
     is_aging = entry.is_unsent_downward or (
-        is_downward_fragment and is_outsider_content(link.queue.read_packet(entry))
+        is_downward_fragment
+        and context.parameters.allows_overtaking
+        and is_outsider_content(link.queue.read_packet(entry))
     )
     if is_aging and (age_s := compute_age_s(entry.queued_stamp, now_s)) > age_max_s:
         is_last = entry.payload_bytes <= PROBE_BYTES_MAX and _is_starved(context, entry, now_s)

@@ -80,6 +80,7 @@ class Forwarder:
             return True
         mesh_time_s = self._context.clock.get_mesh_time_s(now_s) / self._context.time_scale
         is_member_window = mesh_time_s % _MEMBER_WINDOW_INTERVAL_S < _MEMBER_WINDOW_S
+        is_member_window &= self._context.parameters.allows_overtaking
         is_excluded = self.is_stalled_or_outsider if is_member_window else self._is_stalled
         return queue.measure_backlog_bytes(is_excluded) < limit_bytes
 
