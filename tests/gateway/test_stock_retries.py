@@ -103,3 +103,15 @@ def test_other_contact_s_only_copy_of_a_reply_is_no_stock_retry():
     for index in range(9):  # A tenth unproven reply counts as a flood.
         assert inject_reply(), index
         rig.advance_time(13)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the other replies' copies count as a flood")
+def test_one_attempt_of_each_long_reply_in_a_burst_passes():
+    rig, _, _, inject_reply = create_contact(has_ratchet=True)
+    attempts = sorted((5 * index + delay_s, index) for index in range(7) for delay_s in (0, 11, 17, 27, 39))
+    start_s, admitted_indexes = rig.now_s, set()
+    for time_s, index in attempts:
+        rig.advance_time(start_s + time_s - rig.now_s)
+        if inject_reply():
+            admitted_indexes.add(index)
+    assert admitted_indexes == set(range(7))

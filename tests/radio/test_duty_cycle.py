@@ -101,11 +101,15 @@ def test_overloaded_district_keeps_the_limit_across_restarts_and_delivers_an_eme
         assert compute_peak_percent(frames) <= 3
 
 
+TOO_FEW_FRAMES = pytest.mark.xfail(strict=True, raises=AssertionError, reason="one reply waits over 600 s")
+
+
 @pytest.mark.slow
-def test_gateways_admit_only_the_replies_that_a_duty_cycle_of_one_percent_can_transmit():
+@pytest.mark.parametrize("seed", [6001, pytest.param(6004, marks=TOO_FEW_FRAMES)])
+def test_gateways_admit_only_the_replies_that_a_duty_cycle_of_one_percent_can_transmit(seed):
     sizes = {"relays": 13, "gateways": 4, "handhelds": 200, "coordinators": 5, "outsiders": 30}
     options = GeneratorOptions(
-        seed=6001, field=True, modem="meshcore", duty_cycle=1, load=330, duration=1800, drain=130, **sizes
+        seed=seed, field=True, modem="meshcore", duty_cycle=1, load=330, duration=1800, drain=130, **sizes
     )
     document = generate_scenario(options)
     document["backbone"]["announces_per_s"] = 0.1
