@@ -150,7 +150,7 @@ def test_router_with_a_full_disk_accepts_additions_and_forwards_the_roster(tmp_p
 def test_reserve_leaves_space_for_a_saved_roster(tmp_path, monkeypatch, free_kib, expected_kib):
     monkeypatch.setattr("os.statvfs", lambda path: Mock(f_bavail=free_kib, f_frsize=1024))
     SpareRosterFiles(tmp_path).reserve_space(1024)
-    assert sum(path.stat().st_size for path in tmp_path.iterdir()) == expected_kib * 1024
+    assert sum(path.stat().st_size for path in tmp_path.glob("*.spare-*")) == expected_kib * 1024
 
 
 def test_failed_write_to_the_reserve_leaves_the_roster_in_use_intact(tmp_path):
