@@ -1,12 +1,14 @@
 """A feed that fails, or that does not forward the log, does not keep current items from the map."""
 
 import asyncio
+import socket
+import struct
 import time
 from contextlib import suppress
 from email.utils import formatdate
 from itertools import product
 from pathlib import Path
-from unittest.mock import AsyncMock, Mock, patch
+from unittest.mock import AsyncMock, Mock, call, patch
 from xml.etree.ElementTree import fromstring
 
 import pytest
@@ -41,13 +43,16 @@ def test_tak_feed_whose_connections_are_closed_stops_claiming_its_lease():
     assert claims == [True, False, False]
 
 
-def test_tak_feed_claims_no_lease_while_its_server_acknowledges_nothing(monkeypatch):
+@pytest.mark.parametrize("has_peer", [False, True])
+def test_tak_feed_claims_no_lease_while_its_server_acknowledges_nothing(monkeypatch, has_peer):
+    """After a takeover, the unsent events are discarded, because they could follow the peer's newer ones."""
     retransmission_counts, claims = [0, 1, 3, 0], []
 
     def acquire_feed(server_name, is_working):
         claims.append(is_working)
         if len(claims) == len(retransmission_counts):
             raise ConnectionResetError
+        return is_working or not has_peer
 
     writer = Mock()
     writer.get_extra_info().getpeername.return_value = "127.0.0.1", 1
@@ -59,9 +64,11 @@ def test_tak_feed_claims_no_lease_while_its_server_acknowledges_nothing(monkeypa
         NodeConfig(Role.COORDINATOR, cot="tcp://127.0.0.1:1"),
         MemberNetwork().endpoints[0].messenger,
     )
-    with suppress(ConnectionResetError):
+    with suppress(ConnectionError):
         asyncio.run(CotFeed(config, Path(), messenger, Mock(acquire_feed=acquire_feed))._serve_tcp())
-    assert claims == [True, True, False, True]
+    assert claims == ([True, True, False] if has_peer else [True, True, False, True])
+    linger_call = call(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+    assert writer.get_extra_info().setsockopt.mock_calls == [linger_call] * has_peer
 
 
 def list_events(messenger, arbiter, is_log_forwarded=True):

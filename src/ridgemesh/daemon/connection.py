@@ -2,6 +2,7 @@
 
 import asyncio
 import socket
+import struct
 from collections.abc import Callable
 from typing import cast
 
@@ -40,6 +41,11 @@ def is_connection_stalled(connection: socket.socket) -> bool:
         return False
     _, _, retransmission_count = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 3)
     return retransmission_count >= _STALL_RETRANSMISSION_COUNT
+
+
+def disable_linger(connection: socket.socket) -> None:
+    """Make closing `connection` discard the data that the kernel has not delivered."""
+    connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
 
 
 class BoundedConnection(asyncio.BufferedProtocol):

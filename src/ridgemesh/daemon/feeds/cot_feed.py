@@ -13,7 +13,7 @@ from pathlib import Path
 
 from ridgemesh.core.errors import NotFoundError, StorageError
 from ridgemesh.crypto.roster import Member, Role
-from ridgemesh.daemon.connection import is_connection_stalled
+from ridgemesh.daemon.connection import disable_linger, is_connection_stalled
 from ridgemesh.daemon.feeds.cot import (
     STALE_AFTER_S,
     encode_alert,
@@ -47,6 +47,10 @@ READ_SIZE_BYTES = 65_536
 TLS_REJECTION_TIMEOUT_S = 2.0
 # After a lost connection, a feed claims its lease only once the next has outlasted an event by this time.
 LEASE_HOLD_DOWN_S = 15.0
+
+
+class _StallError(ConnectionError):
+    """A peer may forward instead, and the unsent events must not arrive after its newer ones."""
 
 
 class CotFeed:
@@ -126,6 +130,9 @@ class CotFeed:
             await wait_for_first(
                 [self._send_changes(send_event, f"cot {scope} {host} {port}", is_stalled), read_input()]
             )
+        except _StallError:
+            disable_linger(connection)
+            raise
         finally:
             self._is_log_forwarded, self._has_lost_connection = False, True
             writer.transport.abort()
@@ -149,9 +156,12 @@ class CotFeed:
         due_times_s: dict[Hashable, float] = {}
         working_from_s = math.inf if self._has_lost_connection else -math.inf
         while True:
+            has_stalled = is_stalled()
             self._is_log_forwarded = self._arbiter.acquire_feed(
-                server_name, time.monotonic() > working_from_s and not is_stalled()
+                server_name, time.monotonic() > working_from_s and not has_stalled
             )
+            if has_stalled and not self._is_log_forwarded:
+                raise _StallError("the server acknowledges no data")
             now_s, events = time.monotonic(), self._list_events(server_name)
             self._save_applied_ends()
             due_times_s = {state: due_times_s.get(state, -math.inf) for state in events}
