@@ -207,8 +207,8 @@ def test_commands_export_and_archive_an_incident_and_the_logs_still_converge(tmp
         size_bytes = first.layout.database.stat().st_size
         assert run_incident(first, *archive_arguments).endswith(": 1980\n")
         assert first.layout.database.stat().st_size < size_bytes / 2
-        output = run_incident(first, "archive", incident_id, tmp_path / "second", expected_status=2)
-        assert "already archived" in output and not (tmp_path / "second").exists()
+        output = run_incident(first, "archive", incident_id, tmp_path / "second")
+        assert "without the position reports" in output and (tmp_path / "second/timeline.csv").exists()
         with (tmp_path / "archive/timeline.csv").open(encoding="utf-8-sig", newline="") as file:
             rows = list(csv.DictReader(file))
         assert len(rows) == 2003 and rows[-2]["text"] == f"'{TEXT}"

@@ -158,15 +158,13 @@ def archive_incident(name: str, destination: Path, directory: Path) -> None:
             incident = timeline.incident
             if incident.closed_at_s is None:
                 raise InputError(f"incident {incident.name!r} is still open; close it first")
-            if incident.archived_at_s is not None:
-                raise InputError(
-                    f"incident {incident.name!r} is already archived, so a new record would lack its "
-                    "position reports; copy the first archive, or archive it at another coordinator"
-                )
             _write_archive(timeline, destination)
         with closing(open_database(node.layout.database)) as database:
             count = remove_positions(database, incident, time.time())
-    click.echo(f"{destination} has the record. Position reports removed from this node: {count}")
+    content = "the record"
+    if incident.archived_at_s is not None:
+        content += " without the position reports that an earlier archive removed, so keep that one too"
+    click.echo(f"{destination} has {content}. Position reports removed from this node: {count}")
 
 
 def _write_archive(timeline: Timeline, destination: Path) -> None:
