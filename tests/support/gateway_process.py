@@ -172,7 +172,8 @@ class GatewayProcess:
 @contextmanager
 def open_gateway(directory):
     """Yield a provisioned `GatewayProcess`. Its modem accepts frames and receives none."""
-    with bind_socket() as hub_listener, bind_socket() as modem_listener:
+    # The hub serves one connection, and other tests' nodes retry closed ports of 127.0.0.1.
+    with bind_socket("127.0.0.2") as hub_listener, bind_socket() as modem_listener:
         hub_listener.listen()
         modem_listener.listen()
         yield GatewayProcess(directory, hub_listener, modem_listener)

@@ -65,10 +65,10 @@ def start_process(command, **options):
             process.kill()
 
 
-def bind_socket():
+def bind_socket(host="127.0.0.1"):
     """Return a loopback socket that refuses connections until its `listen` is called."""
     bound_socket = socket.socket()
-    bound_socket.bind(("127.0.0.1", 0))
+    bound_socket.bind((host, 0))
     bound_socket.settimeout(TIMEOUT_S)
     return bound_socket
 
