@@ -1,10 +1,9 @@
-# A restored handheld showed an ended SOS as open
+# A restored handheld shows an ended SOS as open (open)
 
 - **Found by** the tester of the operator's tools, a model, on real processes.
-- **Symptom.** A handheld was restored from a backup made during its SOS. It showed that SOS as open and repeated it, while `command` had it as cancelled and ignored it.
+- **Symptom.** A handheld is restored from a backup made during its SOS. It shows that SOS as open and repeats it, while `command` has it as cancelled and ignores it.
 - **Cause.** A repetition gets no answer, and the end was lost with the disk.
-- **Fix.** A coordinator that receives an SOS over 5 minutes after its cancellation or proven closure sends the sender a closure. A closure that has failed does not count, because that SOS must open again.
-  On real processes, a handheld that was restored at once after its cancellation showed the SOS as closed 364 s later.
-- **Test.** `tests/incident/test_restored_sos.py`, simulated.
-- **Cost.** One closure from each coordinator that receives the repetition, with its event in the timeline.
-- **Open.** An SOS that named only handhelds stays open at its restored sender, because they cannot end it. The case `sent_only_to_handhelds` is the expected failure.
+- **Tried and undone.** A coordinator that received an SOS over 5 minutes after its cancellation or proven closure sent the sender a closure. On real processes, the handheld showed it as closed after 364 s.
+  A later tester, a model, showed that an ordinary late retry then logged a closure by a coordinator who had made none. Only a person may end an SOS at its sender, so the change was removed.
+  A sound fix needs a new kind of notice that tells the sender how its SOS ended, and lets its user decide.
+- **Test.** `tests/incident/test_restored_sos.py`, an expected failure.

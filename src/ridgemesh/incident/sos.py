@@ -38,8 +38,6 @@ from ridgemesh.messaging.store.sos import (
 
 ALERT_PAGE_SIZE_DEFAULT = 50
 
-_END_AGE_S_MIN = 300.0  # An SOS that arrives sooner after its end may have been in transit.
-
 _Message = InboxMessage | OutboxMessage
 
 
@@ -142,22 +140,6 @@ class SosService:
         if alert.end is None or self._is_last_answer_reopening(notice_id):
             self._send_closure(alert.message, now_s)
         return self.get_alert(notice_id)
-
-    def repeat_end(self, notice_id: bytes, now_s: float) -> None:
-        """Close an ended SOS that has arrived again, because a restore has erased the end at its sender."""
-        alerts = list_received_copies(self._store, NoticeKind.SOS, notice_id)
-        if not alerts:
-            return
-        sender = alerts[0].sender
-        cancellations = list_received_copies(self._store, NoticeKind.SOS_CANCEL, notice_id)
-        end_times_s = list(map(get_steady_time_s, self._filter_by_author([*cancellations], sender)))
-        for closure in list_sent_copies(self._store, NoticeKind.SOS_CLOSE, notice_id):
-            if closure.recipient == sender and closure.status is MessageStatus.PENDING:
-                return
-            if closure.recipient == sender and closure.proven_at_s:
-                end_times_s.append(closure.proven_at_s - closure.clock_offset_s)
-        if end_times_s and self._context.clock.get_steady_s() - max(end_times_s) > _END_AGE_S_MIN:
-            self._send_answer(NoticeKind.SOS_CLOSE, alerts[0], now_s)
 
     def cancel_alert(self, notice_id: bytes, now_s: float) -> SosAlert:
         """Notify every recipient of this node's SOS, once, with the priority of its copy."""
