@@ -6,5 +6,3 @@
 - **Fix.** It yields at most five times in a row, which is 5 minutes.
 - **Test.** `test_frequent_group_messages_do_not_block_the_broadcast_of_a_closure` in `tests/incident/test_sos_ends.py`.
 - **Cost.** Such a broadcast can cancel a call-out's second and third copies, which the repairs then replace.
-
-Another lead was that a resent closure has an older order key than the reopening. The fix of bug 19.52 covers that (`test_resent_closure_ends_a_reopened_sos_everywhere`).

@@ -1,6 +1,6 @@
 """An SOS has one state, keeps its copies until it ends, and every recipient learns of its end."""
 
-from unittest.mock import Mock
+from unittest.mock import Mock, patch
 from xml.etree.ElementTree import fromstring
 
 import pytest
@@ -532,8 +532,20 @@ def test_neighbor_that_misses_every_broadcast_of_the_end_learns_of_it(expected, 
     assert list_states(neighbor.node) == [expected]
 
 
-@pytest.mark.parametrize("is_author_stopped", [False, True])
-def test_reopening_is_withdrawn_if_only_the_proof_of_the_closure_was_lost(is_author_stopped):
+@pytest.mark.parametrize(
+    ("is_author_stopped", "is_closed_again"),
+    [
+        (False, True),
+        (True, True),
+        pytest.param(
+            False,
+            False,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a person closes an SOS"),
+            id="nobody_closes_it_again",
+        ),
+    ],
+)
+def test_reopening_is_withdrawn_if_only_the_proof_of_the_closure_was_lost(is_author_stopped, is_closed_again):
     simulation, notice_id = close_destroyed_radios_alert(3)
     (author, peer, spare), (sender, neighbor, _) = simulation.coordinators, simulation.handhelds
     for node in simulation.coordinators:
@@ -555,7 +567,10 @@ def test_reopening_is_withdrawn_if_only_the_proof_of_the_closure_was_lost(is_aut
         simulation.crash_node(peer)
     simulation.restart_node(sender)
     sender.node.messenger._sos_repeater._forward_end = Mock()
-    simulation.advance_time(900)
+    simulation.advance_time(500)
+    if is_closed_again:
+        call_node(spare, SosService(spare.node.messenger).close_alert, notice_id)
+    simulation.advance_time(400)
     assert [list_states(node.node) for node in (spare, sender, neighbor)] == [["closed"]] * 3
     assert len(list_sent_copies(spare.store, NoticeKind.SOS_CLOSE, notice_id)) == 2
 
@@ -601,7 +616,7 @@ def test_frequent_group_messages_do_not_block_the_broadcast_of_a_closure():
     assert list_states(neighbor.node) == ["closed"]
 
 
-def test_resent_closure_ends_a_reopened_sos_everywhere():
+def test_sos_can_be_closed_everywhere_after_the_resend_of_its_old_closure():
     """The resend has the order key of its original, which precedes that of the reopening."""
     simulation, notice_id = close_destroyed_radios_alert()
     (author, peer), (sender, neighbor, _) = simulation.coordinators, simulation.handhelds
@@ -614,5 +629,25 @@ def test_resent_closure_ends_a_reopened_sos_everywhere():
     simulation.crash_node(sender)
     (closure,) = list_sent_copies(peer.store, NoticeKind.SOS_CLOSE, notice_id)
     call_node(peer, resend_message, peer.node.messenger, closure)
+    call_node(peer, SosService(peer.node.messenger).close_alert, notice_id)
     simulation.advance_time(400)
     assert list_states(peer.node) == list_states(neighbor.node) == ["closed"]
+
+
+def test_peer_that_still_shows_a_reopened_sos_as_closed_does_not_close_it():
+    simulation, notice_id = close_destroyed_radios_alert(3)
+    (closer, author, peer), (sender, _, _) = simulation.coordinators, simulation.handhelds
+    revoke_node(simulation, closer, publisher=author)
+    simulation.advance_time(200)
+    list_lapsed_answers = SosService._list_lapsed_answers
+
+    def ignore_lapse_at_peer(service, *arguments):
+        """So does a peer whose slow clock dates the sender's contact before the closure's failure."""
+        return [] if service._messenger is peer.node.messenger else list_lapsed_answers(service, *arguments)
+
+    with patch.object(SosService, "_list_lapsed_answers", ignore_lapse_at_peer):
+        simulation.restart_node(sender)
+        simulation.wait_until(lambda: list_states(author.node) == ["open"], 600)
+        call_node(author, SosService(author.node.messenger).acknowledge_alert, notice_id)
+        simulation.advance_time(600)
+        assert list_states(author.node) == list_states(sender.node) == ["acknowledged"]

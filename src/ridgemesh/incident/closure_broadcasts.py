@@ -7,7 +7,7 @@ import math
 from collections.abc import Callable
 from contextlib import suppress
 
-from ridgemesh.core.errors import InputError, StorageError
+from ridgemesh.core.errors import StorageError
 from ridgemesh.incident.sos import SOS_EXPIRY_S, SosService
 from ridgemesh.messaging.delivery.records import MessageRecord
 from ridgemesh.messaging.messenger import Messenger
@@ -17,7 +17,6 @@ from ridgemesh.messaging.store.sos import has_sent_group_message, list_sent_answ
 
 _POLL_INTERVAL_S = 60.0  # Each poll sends at most one broadcast.
 _PROOF_TIMEOUT_S = 90.0  # A sender that has the closure passes it on with less airtime.
-_AUTHOR_TIMEOUT_S = 90.0  # The author of a reopening has this long to withdraw it before the others do.
 _INTERVAL_MIN_S, _INTERVAL_MAX_S = 480.0, 3600.0  # A relay ignores an earlier repetition.
 _GROUP_MESSAGE_TIME_S = 120.0  # A broadcast in this time would cancel the remaining copies of a call-out.
 _DEFERRAL_COUNT_MAX = 5  # Of consecutive polls, so that frequent group messages block no broadcast.
@@ -34,7 +33,6 @@ class ClosureBroadcaster:
         self._context = messenger.context
         self._restore_record = restore_record
         self._due_times_s: dict[bytes, float] = {}  # By message id.
-        self._withdrawal_times_s: dict[bytes, float] = {}  # Likewise.
         self._deferral_count = 0
 
     def handle_submission(self, notice: Notice, now_s: float) -> None:
@@ -51,23 +49,6 @@ class ClosureBroadcaster:
             with suppress(StorageError):
                 answers = list_sent_answers(context.store, context.clock.get_steady_s() - SOS_EXPIRY_S)
                 self._send_next_broadcast(answers, now_s)
-                self._withdraw_reopenings(answers, now_s)
-
-    def _withdraw_reopenings(self, answers: list[OutboxMessage], now_s: float) -> None:
-        """Close each reopened SOS that its sender has since ended, as after a lost proof of a closure."""
-        service = SosService(self._messenger)
-        previous_times_s, self._withdrawal_times_s = self._withdrawal_times_s, {}
-        for answer in answers:
-            notice = get_notice(answer)
-            if notice.kind is not NoticeKind.SOS_ACK or not service.get_alert(notice.notice_id).end:
-                continue
-            due_s = previous_times_s.get(
-                answer.message_id, now_s + (_AUTHOR_TIMEOUT_S if answer.author else 0)
-            )
-            self._withdrawal_times_s[answer.message_id] = due_s
-            if now_s >= due_s:
-                with suppress(InputError):
-                    service.close_alert(notice.notice_id, now_s)
 
     def _send_next_broadcast(self, answers: list[OutboxMessage], now_s: float) -> None:
         store, steady_s = self._context.store, self._context.clock.get_steady_s()
