@@ -74,7 +74,7 @@ These statements in the documents became weaker:
 ## Changes after eb9421f
 
 A model that wrote none of these changes read the diff of the tests, the testbed and the documents. It also ran the replaced tests of the simulator and the rigs on 0.5.0, and their replacements on 0.4.0.
-No limit, seed or workload of a benchmark or of CI changed, and no passing case became an expected failure.
+No limit, seed or workload of a benchmark or of CI changed, and no case that passed at eb9421f became an expected failure.
 
 | Test | Verdict |
 | --- | --- |
@@ -86,8 +86,16 @@ No limit, seed or workload of a benchmark or of CI changed, and no passing case 
 | `console/test_unconfirmed_text.py` | As strict. The exact value now has the line break that was typed. |
 | `provisioning/test_unsaved_revocation.py` | As strict. The expected failure keeps its body under a narrower name. |
 | The checker's P3 | Stricter: it also counts items. The measurement skips the reader of `announces.bin`, which holds no data, as it skips the flash. |
-| `gateway/test_outsider_limits.py`, `gateway/test_outsider_paths.py`, `incident/test_equal_views.py`, `incident/test_shared_views.py`, `node/test_backup_faults.py`, `provisioning/test_large_updates.py`, `testbed/test_state_checker.py`, `upgrade/` | They keep every old case, and have more. |
-| `daemon/test_feeds.py`, `daemon/test_feed_failures.py`, a draft in `console/test_concurrent_use.py`, `provisioning/test_distribution.py`, `radio/test_link_layer.py`, `support/` | No assertion is weaker. They use a hub for each test, wait for a confirmation, or follow an internal interface. |
+| `gateway/test_outsider_limits.py`, `gateway/test_outsider_paths.py`, `incident/test_equal_views.py`, `incident/test_shared_views.py`, `node/test_backup_faults.py`, `provisioning/test_large_updates.py`, `radio/test_duty_cycle.py`, `testbed/test_state_checker.py`, `upgrade/` | They keep every old case, and have more. |
+| `daemon/test_feeds.py`, `daemon/test_feed_failures.py`, a draft in `console/test_concurrent_use.py`, `provisioning/test_distribution.py`, `radio/test_link_layer.py`, `support/` | No assertion is weaker. They isolate a test's hub, wait for a confirmation, or follow an internal interface. |
+
+Three fixes were undone before the release, because a tester showed that they caused other bugs. Their tests are newer than eb9421f.
+
+| Test | Verdict |
+| --- | --- |
+| `incident/test_sos_ends.py`, two tests of an automatic closure | Not as strict: three cases gained a call of `close_alert`, and only one kept its old form as an expected failure. The reviewer restored the other two, which fail. All are named `nobody_closes_it_again`. |
+| `incident/test_restored_sos.py` | Two passing cases became expected failures, and the bug is open again. The assertion accepted any state but `open`; the reviewer made it require an ended one. |
+| `incident/test_timeline.py`, a second archive | It required a refusal, which could keep a coordinator from ever writing the complete record. It now requires the output to say that the positions are missing. |
 
 The checker's `congested` did not change, but the promise became stricter. It still excuses a refusal at 4,500 bytes of all packets, because the status does not list outsiders' bytes.
 Only `test_contact_s_replies_use_the_whole_radio_queue` tests that members' bytes do not count.
@@ -111,9 +119,10 @@ These statements in the documents became weaker:
 | Both | P5: a contact's reply with the size of an unproven one can be 35 s late, or be lost if it is sent only once. The filter for retries used to exempt contacts. |
 | Both | A coordinator that hears no peer withholds responses and proofs for 32 to 64 s after each connection, and its feeds for up to 45 s after a start. |
 | Both | An expired order can stay pending for 64 s while the uplink keeps reconnecting. eb9421f said 42 s. |
-| Both | A gateway with many links has handhelds close one that has been idle for 30 s. A deferred public call sign can take 6 hours. An incident can be archived only once. |
+| Both | A gateway with many links has handhelds close one that has been idle for 30 s. A deferred public call sign can take 6 hours. |
 | Both | A gateway shows `no_modem` only while it still hears a node that does not acknowledge. The console ignores a click for 0.8 s after an alert has moved. |
-| Both, for behavior that was already so | A replayed tunnel packet diverts a node's packets. A silent TAK failure starts the handover only at the next event. The other hub knows a handheld only during its lease. |
+| Both | Under a duty cycle below 10%, a gateway ignores routine path requests while its replies need over 80 s. |
+| Both, for behavior that was already so | A replayed tunnel packet diverts a node's packets. A second archive lacks the first one's positions. A silent TAK failure starts the handover only at the next event. The other hub knows a handheld only during its lease. |
 
 The other differences from f8f1a7b are in the previous section. A membership request again returns only once the update is stored.
 The reviewer removed the guide's limit of 42 revocations, and corrected five statements that disagreed with the code, another page or a known issue.

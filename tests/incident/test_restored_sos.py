@@ -35,4 +35,4 @@ def test_restored_handheld_learns_that_its_sos_has_ended(end, is_for_command):
     handheld.host.database = backup
     simulation.restart_node(handheld)
     simulation.advance_time(300)
-    assert get_service(handheld).get_alert(notice_id).state != "open"
+    assert get_service(handheld).get_alert(notice_id).state in (end, "closed")

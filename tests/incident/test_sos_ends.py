@@ -532,18 +532,14 @@ def test_neighbor_that_misses_every_broadcast_of_the_end_learns_of_it(expected, 
     assert list_states(neighbor.node) == [expected]
 
 
+NO_AUTOMATIC_CLOSURE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only a person closes an SOS"
+)
+
+
+@pytest.mark.parametrize("is_author_stopped", [False, True])
 @pytest.mark.parametrize(
-    ("is_author_stopped", "is_closed_again"),
-    [
-        (False, True),
-        (True, True),
-        pytest.param(
-            False,
-            False,
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a person closes an SOS"),
-            id="nobody_closes_it_again",
-        ),
-    ],
+    "is_closed_again", [True, pytest.param(False, marks=NO_AUTOMATIC_CLOSURE, id="nobody_closes_it_again")]
 )
 def test_reopening_is_withdrawn_if_only_the_proof_of_the_closure_was_lost(is_author_stopped, is_closed_again):
     simulation, notice_id = close_destroyed_radios_alert(3)
@@ -616,7 +612,10 @@ def test_frequent_group_messages_do_not_block_the_broadcast_of_a_closure():
     assert list_states(neighbor.node) == ["closed"]
 
 
-def test_sos_can_be_closed_everywhere_after_the_resend_of_its_old_closure():
+@pytest.mark.parametrize(
+    "is_closed_again", [True, pytest.param(False, marks=NO_AUTOMATIC_CLOSURE, id="nobody_closes_it_again")]
+)
+def test_sos_can_be_closed_everywhere_after_the_resend_of_its_old_closure(is_closed_again):
     """The resend has the order key of its original, which precedes that of the reopening."""
     simulation, notice_id = close_destroyed_radios_alert()
     (author, peer), (sender, neighbor, _) = simulation.coordinators, simulation.handhelds
@@ -629,7 +628,8 @@ def test_sos_can_be_closed_everywhere_after_the_resend_of_its_old_closure():
     simulation.crash_node(sender)
     (closure,) = list_sent_copies(peer.store, NoticeKind.SOS_CLOSE, notice_id)
     call_node(peer, resend_message, peer.node.messenger, closure)
-    call_node(peer, SosService(peer.node.messenger).close_alert, notice_id)
+    if is_closed_again:
+        call_node(peer, SosService(peer.node.messenger).close_alert, notice_id)
     simulation.advance_time(400)
     assert list_states(peer.node) == list_states(neighbor.node) == ["closed"]
 
