@@ -651,3 +651,21 @@ def test_peer_that_still_shows_a_reopened_sos_as_closed_does_not_close_it():
         call_node(author, SosService(author.node.messenger).acknowledge_alert, notice_id)
         simulation.advance_time(600)
         assert list_states(author.node) == list_states(sender.node) == ["acknowledged"]
+
+
+@pytest.mark.parametrize(
+    "clock_error_s",
+    [
+        0,
+        pytest.param(
+            -7200,
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it compares two wall clocks"),
+            id="reopening_at_a_slow_clock",
+        ),
+    ],
+)
+def test_sos_reopens_at_a_peer_of_the_coordinator_that_closed_it(rig, clock_error_s):
+    rig.other.clock_error_s = clock_error_s
+    reopen_alert(rig, rig.send_alert(COMMAND_RECIPIENT, rig.teammate))
+    exchange_logs(rig.base, rig.other)
+    assert list_states(rig.other) == ["open"]
