@@ -110,7 +110,7 @@ Three earlier changes had no review:
 
 Every expected failure is strict. With `--runxfail`, each one outside `test_stability.py`, which is unchanged, failed on its bug's assertion in two runs with different hash seeds.
 One would have outlasted a fix: the tenth reply of `only_copy_of_a_reply` counted as a flood, also in 0.4.0. With the reviewer's nine replies it passes with 0.4.0 and fails at the seventh, so it shows a regression.
-Seed 6004 of `one_percent_can_transmit` gave a long wait as its reason, as in 0.4.0. It now fails on a reply that is lost in a handover, so the reviewer corrected the reason.
+Seed 6004 of `one_percent_can_transmit` gave a long wait as its reason, as in 0.4.0. The reviewer saw that it now reports a reply as lost in a handover. That is [a false report of the checker](bug-19-20-contact-s-retries-stop-members.md), which the reason now states.
 
 These statements in the documents became weaker:
 

@@ -101,11 +101,13 @@ def test_overloaded_district_keeps_the_limit_across_restarts_and_delivers_an_eme
         assert compute_peak_percent(frames) <= 3
 
 
-REPLY_IS_LOST = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a handover loses one reply")
+FALSE_HANDOVER = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the checker takes an announce for a handover"
+)
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("seed", [6001, pytest.param(6004, marks=REPLY_IS_LOST)])
+@pytest.mark.parametrize("seed", [6001, pytest.param(6004, marks=FALSE_HANDOVER)])
 def test_gateways_admit_only_the_replies_that_a_duty_cycle_of_one_percent_can_transmit(seed):
     sizes = {"relays": 13, "gateways": 4, "handhelds": 200, "coordinators": 5, "outsiders": 30}
     options = GeneratorOptions(
