@@ -21,13 +21,17 @@ DIRECT_CONTENT_BYTES_MAX = 319  # One link packet, for a message with no title, 
 class Conversation:
     """One of our sessions and a stock client, each holding the other's announce."""
 
-    def __init__(self, hub, client):
+    def __init__(self, hub, client, is_chained=False):
         self.hub = hub
         self.client = client
         self.driver = SessionDriver(hub, app_data=encode_app_data("Équipe 7"), get_emission_time_s=time.time)
         self.identity = self.driver.identity
         self.send_packet = self.driver.session.send_packet
         self.driver.wait_for_reports(1)
+        if is_chained:  # A path request would defer the relay of our announce to the tick of the client's.
+            hub.wait_until(
+                lambda: client.report_path(self.identity.address, hub.advance_time)["has_path"], timeout_s=30
+            )
         self.display_name = client.resolve_path(self.identity.address, advance_time=hub.advance_time)
         # Only after ours has arrived: two announces relayed in one tick trip a new connection's limiter.
         client.send_announce()
@@ -147,7 +151,7 @@ def test_rejected_resource_fails_at_client(conversation):
 def test_message_crosses_chain_of_two_hubs(hub, stock):
     with closing(StockHarness(stock.start_hub(upstream_port=hub.port))) as second_hub:
         second_hub.step_callbacks.append(lambda: hub.advance_time(0.05))
-        conversation = Conversation(second_hub, stock.start_client(hub.port))
+        conversation = Conversation(second_hub, stock.start_client(hub.port), is_chained=True)
         packet_hash = conversation.send_opportunistic(conversation.create_message(b"two hubs"))
         assert conversation.driver.pop_packet(destination=packet_hash[:16]).hop_count == 2
         assert conversation.wait_for_event("received")["content"] == "two hubs"
