@@ -127,3 +127,5 @@ These statements in the documents became weaker:
 
 The other differences from f8f1a7b are in the previous section. A membership request again returns only once the update is stored.
 The reviewer removed the guide's limit of 42 revocations, and corrected five statements that disagreed with the code, another page or a known issue.
+
+Another model reviewed the rig changes of 19.110 and 19.111, and found both as strict. The chained-hub test no longer makes an incidental path request, which its file's other tests still make.

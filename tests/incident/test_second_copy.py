@@ -12,6 +12,7 @@ from unittest.mock import Mock, patch
 import pytest
 from support.command import create_command_district, raise_alert, set_disk_failing, submit_message
 from support.coordinators import provision_coordinators, wait_for_equal_logs
+from support.membership import revoke_node
 from support.simulation import call_node
 
 from ridgemesh.daemon.api import replication
@@ -316,3 +317,33 @@ def test_coordinator_with_an_unstable_uplink_waits_for_a_slow_peer_that_it_has_n
     order_id = submit_message(base, handheld.address, "Return")
     simulation.wait_until(lambda: not base.node.replica.commits.list_pending_keys())
     assert peer.store.has_outbox_message(order_id)
+
+
+@pytest.mark.parametrize(
+    "is_revoked",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="nobody fetches a revoked coordinator's log"
+            ),
+        ),
+    ],
+    ids=["member", "revoked_before_the_handover"],
+)
+def test_message_that_only_one_coordinator_has_proven_reaches_its_peer(is_revoked):
+    simulation = create_command_district()
+    (day, night), handheld = simulation.coordinators, simulation.handhelds[0]
+    simulation.crash_node(night)
+    message_id = submit_message(handheld, COMMAND_RECIPIENT, "Glove found")
+    simulation.wait_until(lambda: handheld.get_status(message_id) == "delivered")
+    simulation.crash_node(day)
+    simulation.restart_node(night)
+    simulation.advance_time(60)
+    if is_revoked:
+        revoke_node(simulation, day, publisher=night)
+        simulation.advance_time(60)
+    simulation.restart_node(day)
+    simulation.advance_time(900)
+    assert night.store.find_inbox_id(handheld.address, message_id) == message_id

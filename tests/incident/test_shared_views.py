@@ -7,6 +7,7 @@ from unittest.mock import patch
 import pytest
 from support.command import create_command_district, exchange_logs, list_team_states, submit_message
 from support.messaging import MemberNetwork
+from support.simulation import call_node
 
 from ridgemesh.core.errors import StorageError
 from ridgemesh.crypto.roster import Role
@@ -21,6 +22,7 @@ from ridgemesh.incident.callouts import answer_callout, list_answers
 from ridgemesh.incident.groups import GroupService
 from ridgemesh.incident.markers import list_markers, remove_marker
 from ridgemesh.incident.replica import Replica
+from ridgemesh.incident.sos import SosService
 from ridgemesh.incident.team_changes import TEAM_EXPIRY_S, TeamService, get_assignment_status
 from ridgemesh.incident.timeline import Timeline
 from ridgemesh.messaging.model import (
@@ -317,6 +319,27 @@ def test_coordinators_that_logged_only_the_same_message_in_a_partition_agree_on_
     simulation.advance_time(300)
     day_s, night_s = (find_logged_reception(node.store, message_id).received_at_s for node in (day, night))
     assert day_s == night_s
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="times are reconciled by message id")
+def test_coordinators_that_saved_different_copies_of_an_sos_agree_on_its_time():
+    simulation = create_command_district()
+    (day, night), handheld = simulation.coordinators, simulation.handhelds[0]
+    simulation.crash_node(night)
+    sos = call_node(handheld, SosService(handheld.node.messenger).send_alert, None, expiry_s=20).message
+    simulation.wait_until(lambda: day.store.select_inbox(""))
+    simulation.crash_node(day)
+    simulation.crash_node(simulation.gateways[0])
+    simulation.wait_until(lambda: handheld.get_status(sos.message_id) == "failed")
+    failed = handheld.store.get_outbox_message(sos.message_id)
+    call_node(handheld, resend_message, handheld.node.messenger, failed)
+    for node in simulation.gateways[0], night:
+        simulation.restart_node(node)
+    simulation.advance_time(300)
+    simulation.restart_node(day)
+    simulation.advance_time(600)
+    (day_sos,), (night_sos,) = (node.store.select_inbox("") for node in (day, night))
+    assert day_sos.received_at_s == night_sos.received_at_s
 
 
 def test_coordinators_agree_on_the_reception_times_of_texts_of_any_length():
