@@ -11,7 +11,7 @@ NAMES = "day", "night"
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("commit", ["8669a8f", "f8f1a7b", "5c3f3af", "eb9421f"])
+@pytest.mark.parametrize("commit", ["8669a8f", "f8f1a7b", "5c3f3af", "eb9421f", "b299ed3"])
 def test_backups_from_before_the_upgrade_run_in_the_earlier_release(tmp_path, commit):
     with ExitStack() as resources:
         old_environment = extract_release(commit, tmp_path / "old")
@@ -41,7 +41,7 @@ def test_backups_from_before_the_upgrade_run_in_the_earlier_release(tmp_path, co
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("commit", ["f8f1a7b", "5c3f3af", "eb9421f"])
+@pytest.mark.parametrize("commit", ["f8f1a7b", "5c3f3af", "eb9421f", "b299ed3"])
 def test_earlier_release_takes_the_revocations_and_keys_since_the_upgrade(tmp_path, commit):
     with ExitStack() as resources:
         old_environment = extract_release(commit, tmp_path / "old")

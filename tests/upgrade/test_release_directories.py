@@ -83,6 +83,7 @@ def test_recordings_cover_the_released_format_versions(district):
         "f8f1a7b": (5, 3, 2),
         "5c3f3af": (6, 3, 2),
         "eb9421f": (7, 3, 2),
+        "b299ed3": (7, 3, 2),
     }
     assert versions == expected[district]
 
