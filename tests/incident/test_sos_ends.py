@@ -653,19 +653,81 @@ def test_peer_that_still_shows_a_reopened_sos_as_closed_does_not_close_it():
         assert list_states(author.node) == list_states(sender.node) == ["acknowledged"]
 
 
-@pytest.mark.parametrize(
-    "clock_error_s",
-    [
-        0,
-        pytest.param(
-            -7200,
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="it compares two wall clocks"),
-            id="reopening_at_a_slow_clock",
-        ),
-    ],
-)
+@pytest.mark.parametrize("clock_error_s", [0, pytest.param(-7200, id="reopening_at_a_slow_clock")])
 def test_sos_reopens_at_a_peer_of_the_coordinator_that_closed_it(rig, clock_error_s):
     rig.other.clock_error_s = clock_error_s
     reopen_alert(rig, rig.send_alert(COMMAND_RECIPIENT, rig.teammate))
     exchange_logs(rig.base, rig.other)
     assert list_states(rig.other) == ["open"]
+
+
+def expire_closure(rig, is_merged_early):
+    """The peer is off from before the closure or from its merge, until the closure has failed."""
+    notice_id = rig.send_alert()
+    rig.sender.messenger.send_message(COMMAND_RECIPIENT, "Radio check", rig.network.now_s)
+    rig.network.advance_time(10)
+    rig.sender.is_online = rig.sender.has_route = rig.other.is_online = False
+    rig.call_service(rig.base, SosService.close_alert, notice_id)
+    if is_merged_early:
+        exchange_logs(rig.base, rig.other)
+    rig.network.advance_time(SOS_EXPIRY_S + 60)
+    return notice_id
+
+
+@pytest.mark.parametrize("clock_error_s", [0, -7200, -30 * 86_400])
+@pytest.mark.parametrize("is_merged_early", [False, True])
+@pytest.mark.parametrize("listener_name", ["base", "other"])
+def test_repetition_reopens_an_sos_at_any_clock(rig, clock_error_s, is_merged_early, listener_name):
+    rig.other.clock_error_s = clock_error_s
+    expire_closure(rig, is_merged_early)
+    exchange_logs(rig.base, rig.other)
+    assert list_states(rig.base) == list_states(rig.other) == ["closed"]
+    rig.base.is_online = False
+    getattr(rig, listener_name).is_online = rig.sender.is_online = rig.sender.has_route = True
+    rig.network.advance_time(150)
+    exchange_logs(rig.base, rig.other)
+    assert list_states(rig.other) == ["open"]
+
+
+@pytest.mark.parametrize("clock_error_s", [-30 * 86_400, -7200, 0])
+def test_closure_of_a_destroyed_radios_sos_lasts_at_a_peer_with_an_empty_log(rig, clock_error_s):
+    rig.other.clock_error_s, rig.other.is_online = clock_error_s, False
+    expire_closure(rig, False)
+    exchange_logs(rig.base, rig.other)
+    rig.network.advance_time(SOS_EXPIRY_S)
+    assert list_states(rig.base) == list_states(rig.other) == ["closed"]
+
+
+def test_logged_reopening_suffices_at_a_peer_that_has_no_contact(rig):
+    notice_id = expire_closure(rig, True)
+    rig.base.messenger.store.record_contact(rig.sender.identity.address, rig.base.get_utc_s(), 0)
+    rig.call_service(rig.base, SosService.acknowledge_alert, notice_id)
+    exchange_logs(rig.base, rig.other)
+    assert list_states(rig.base) == list_states(rig.other) == ["acknowledged"]
+    rig.call_service(rig.base, SosService.close_alert, notice_id)
+    rig.network.advance_time(SOS_EXPIRY_S + 60)
+    exchange_logs(rig.base, rig.other)
+    assert list_states(rig.base) == list_states(rig.other) == ["closed"]
+
+
+@pytest.mark.parametrize("is_author_revoked", [False, True])
+def test_contact_before_a_night_without_power_reopens_no_sos(rig, is_author_revoked):
+    """The steady clock omits that night, so the closure seems to have expired before the contact."""
+    rig.other.reboot_host()
+    expire_closure(rig, False)
+    rig.other.clock_error_s = 86_400
+    rig.other.reboot_host()
+    if is_author_revoked:
+        rig.network.revoke_member(rig.base)
+    exchange_logs(rig.base, rig.other)
+    rig.network.advance_time(60)
+    assert list_states(rig.other) == ["closed"]
+
+
+def test_sos_reopens_after_the_clock_of_its_closure_was_set_back(rig):
+    rig.base.reboot_host()
+    expire_closure(rig, False)
+    rig.base.clock_error_s = -7200
+    rig.sender.is_online = rig.sender.has_route = True
+    rig.network.advance_time(150)
+    assert list_states(rig.base) == ["open"]

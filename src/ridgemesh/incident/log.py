@@ -52,6 +52,7 @@ from ridgemesh.messaging.store.log_rows import EMPTY_DIGEST, EMPTY_PREFIX, LogPo
 from ridgemesh.messaging.store.logged_contacts import LoggedContact, save_logged_contact
 from ridgemesh.messaging.store.messages import ConstraintError, EncodedMessage, MessageStore
 from ridgemesh.messaging.store.notices import list_sent_copies
+from ridgemesh.messaging.store.sos import record_answer_failures
 
 ALARM_AGE_S_MAX = 72 * 3600  # An older emergency message is history, and is only unread.
 
@@ -394,7 +395,11 @@ class IncidentLog:
         if message.status is MessageStatus.DELIVERED:
             return self._restore_own_copy(message)
         if entry.proof is None:
-            return [store.mark_failed(message_id)] if message.status is MessageStatus.PENDING else []
+            if message.status is not MessageStatus.PENDING:
+                return []
+            if utc_s < math.inf:
+                record_answer_failures(store, [message], utc_s - clock_offset_s)
+            return [store.mark_failed(message_id)]
         if not (entry.proof.signer and self._verify_proof(message, entry.proof)):
             return []
         status = MessageStatus.FAILED if entry.is_failed else MessageStatus.DELIVERED

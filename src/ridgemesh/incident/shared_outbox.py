@@ -27,6 +27,7 @@ from ridgemesh.messaging.delivery.member_sender import MemberSender
 from ridgemesh.messaging.delivery.outbox import STORAGE_RETRY_S, Outbox
 from ridgemesh.messaging.model import EventKind, MessageEvent, OutboxMessage
 from ridgemesh.messaging.network import POLL_INTERVAL_S
+from ridgemesh.messaging.store.sos import record_answer_failures
 
 _REPLAY_INTERVAL_S = 0.2  # Between two batches, so that the node stays responsive.
 _ROSTER_TIMEOUT_S = 600.0  # A proof that no roster has verified in this time is disregarded.
@@ -239,6 +240,7 @@ class SharedOutbox:
             return
         with context.store.open_transaction():
             failures = list(map(context.store.mark_failed, message_ids))
+            record_answer_failures(context.store, failures, context.clock.get_steady_s())
         for message in failures:
             self._outbox.end_message(message, now_s)
         self._is_stale = True

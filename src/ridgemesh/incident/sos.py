@@ -21,6 +21,7 @@ from ridgemesh.messaging.model import (
     get_notice,
 )
 from ridgemesh.messaging.notices import clamp_fix_age_s, submit_notice
+from ridgemesh.messaging.store.contacts import has_later_contact
 from ridgemesh.messaging.store.conversations import get_steady_time_s
 from ridgemesh.messaging.store.notices import (
     NoticeCopy,
@@ -30,6 +31,7 @@ from ridgemesh.messaging.store.notices import (
 )
 from ridgemesh.messaging.store.positions import Position
 from ridgemesh.messaging.store.sos import (
+    get_answer_failure_time_s,
     is_closure_superseded,
     list_ended_alert_ids,
     list_newest_alert_ids,
@@ -231,17 +233,32 @@ class SosService:
     def _list_lapsed_answers(
         self, answers: list[_Message], sender: bytes, heard_at_s: float | None
     ) -> list[OutboxMessage]:
-        """Return the copies for `sender`, if all have failed and `sender` was heard afterward.
+        """Return the copies for `sender`, if all have failed and `sender` was heard afterward."""
+        sent = [m for m in answers if isinstance(m, OutboxMessage) and m.recipient == sender]
+        is_lapsed = all(_is_undelivered(m) and self._is_heard_after_failure(m, heard_at_s) for m in sent)
+        return sent if is_lapsed else []
+
+    def _is_heard_after_failure(self, answer: OutboxMessage, heard_at_s: float | None) -> bool:
+        """Any one sign suffices, so that a wrong clock or a missed contact keeps no live SOS closed.
 
         The time of a revocation is unknown, so a revoked author's answer counts as failed from its creation.
         """
-        sent = [m for m in answers if isinstance(m, OutboxMessage) and m.recipient == sender]
-        for message in sent:
-            is_revoked = self._context.is_revoked(self.get_author(message))
-            failed_at_s = message.created_at_s if is_revoked else message.expires_at_s
-            if not _is_undelivered(message) or (heard_at_s or 0) <= failed_at_s:
-                return []
-        return sent
+        is_revoked = self._context.is_revoked(self.get_author(answer))
+        failed_at_s = answer.created_at_s if is_revoked else answer.expires_at_s
+        steady_s = get_answer_failure_time_s(self._store, answer)
+        return (
+            (heard_at_s or 0) > failed_at_s
+            or has_later_contact(self._store, answer.recipient, failed_at_s, steady_s)
+            or self._has_later_reopening(answer)
+        )
+
+    def _has_later_reopening(self, answer: OutboxMessage) -> bool:
+        """Return whether `answer` is a closure that the author of a later reopening found to have lapsed."""
+        notice = get_notice(answer)
+        return notice.kind is NoticeKind.SOS_CLOSE and any(
+            get_notice(acknowledgement).text and _is_written_after(acknowledgement, answer)
+            for acknowledgement in list_sent_copies(self._store, NoticeKind.SOS_ACK, notice.notice_id)
+        )
 
     def _is_last_answer_reopening(self, notice_id: bytes) -> bool:
         """Return whether the field was last told that the SOS is open again. Such answers have a text."""

@@ -51,6 +51,7 @@ from ridgemesh.messaging.model import (
 )
 from ridgemesh.messaging.network import POLL_INTERVAL_S
 from ridgemesh.messaging.store.contacts import find_contact_time_s
+from ridgemesh.messaging.store.sos import record_answer_failures
 
 STORAGE_RETRY_S = 5.0
 _EXPIRY_MARGIN_S = 0.01  # The steady clock and the node's time round differently.
@@ -584,6 +585,7 @@ class Outbox:
         try:
             with store.open_transaction():
                 messages = list(map(store.mark_failed, message_ids))
+                record_answer_failures(store, messages, self._context.clock.get_steady_s())
                 self._log_outcomes(messages)
         except StorageError:
             for message_id in message_ids:

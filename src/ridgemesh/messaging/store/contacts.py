@@ -78,3 +78,21 @@ def find_contact_time_s(store: MessageStore, address: bytes) -> float | None:
 def has_later_reception(store: MessageStore, sender: bytes, steady_s: float) -> bool:
     query = "SELECT 1 FROM contacts WHERE address = ? AND received_steady_s > ?"
     return bool(store.execute_statement(query, sender, steady_s))
+
+
+def has_later_contact(store: MessageStore, address: bytes, utc_s: float, steady_s: float) -> bool:
+    """Return whether `address` was heard after one moment, without relying on this node's wall clock.
+
+    That moment is `utc_s` by another coordinator's clock, and at most `steady_s` by the steady clock.
+    A message counts if both its sender's time and its reception time, on which coordinators agree, are later.
+    """
+    query = """
+        SELECT 1 FROM contacts WHERE address = ?1
+        AND (heard_at_s - heard_offset_s > ?3 OR confirmed_at_s - confirmed_offset_s > ?3)
+        UNION ALL SELECT 1 FROM logged_contacts
+        WHERE address = ?1 AND heard_at_s > ?2 AND merged_at_s - merged_offset_s >= ?3
+        UNION ALL SELECT 1 FROM inbox WHERE min(created_at_s, received_at_s) > ?2 AND row_id IN (
+            (SELECT position_row_id FROM contacts WHERE address = ?1),
+            (SELECT row_id FROM inbox WHERE sender = ?1 AND NOT is_report ORDER BY order_key DESC LIMIT 1)
+        )"""
+    return bool(store.execute_statement(query, address, utc_s, steady_s))

@@ -1,8 +1,11 @@
 """Queries for SOS notices."""
 
-from ridgemesh.messaging.model import COMMAND_RECIPIENT, NoticeKind, OutboxMessage
+import math
+
+from ridgemesh.messaging.model import COMMAND_RECIPIENT, Notice, NoticeKind, OutboxMessage
 from ridgemesh.messaging.store.messages import MessageStore
 
+_ANSWER_KINDS = (NoticeKind.SOS_ACK, NoticeKind.SOS_CLOSE)
 _NEWEST_ALERTS = """
     SELECT * FROM (
         SELECT notice_id FROM {table} WHERE notice_kind = 'sos'
@@ -86,6 +89,25 @@ def is_closure_superseded(store: MessageStore, notice_id: bytes) -> bool:
     )
     rows = store.execute_statement(query, notice_id, COMMAND_RECIPIENT)
     return bool(rows) and rows[0][0] == NoticeKind.SOS_ACK
+
+
+def record_answer_failures(store: MessageStore, messages: list[OutboxMessage], steady_s: float) -> None:
+    """Store the present `steady_s` for each of the newly failed `messages` that answers an SOS.
+
+    The row's own steady time is wrong if it was merged at a slow clock, or after a time without power.
+    """
+    for message in messages:
+        if isinstance(message.content, Notice) and message.content.kind in _ANSWER_KINDS:
+            store.advance_counter(_get_failure_counter_name(message), math.floor(steady_s))
+
+
+def get_answer_failure_time_s(store: MessageStore, answer: OutboxMessage) -> float:
+    """Return the steady time at which this node marked `answer` as failed, or infinity if it is unknown."""
+    return store.get_counter(_get_failure_counter_name(answer)) or math.inf
+
+
+def _get_failure_counter_name(answer: OutboxMessage) -> str:
+    return f"answer_failure_s {answer.message_id.hex()}"
 
 
 def _select_ids(store: MessageStore, query: str, *parameters: object) -> list[bytes]:
