@@ -28,14 +28,12 @@ The limit of four drops now replaces that assumption, for strangers too (`test_r
 
 Holding the suspected copies instead of dropping them was rejected on paper: nothing ever tells the gateway that one was a copy.
 
-**Still open.** Replies that are under 52 s apart can fall between two windows, and then still cost three copies, as in the last two rows. The lookup is known only in the memory of the gateway that passed it, so the filter is off after that
-gateway's restart, until the handheld's next text, and at another gateway that owns the hub path. `test_retries_of_a_stock_contact_get_no_spare_airtime_after_a_restart` is an expected failure.
+**Still open.** Replies that are under 52 s apart can fall between two windows, and then still cost three copies, as in the last two rows.
 
-The same tester showed that the filter, which is set for each handheld, also drops the only copy of a reply from another contact that never retries. That is new with this fix: it lost one of 8 to 12 replies in two of three runs.
-The fix is kept, because the old bug was worse. That one needed only a stock client in its plain use, and lost 2 of 8 replies on real processes. In the simulator, with 240 bytes a minute behind two relays, it lost 18 of 60 on lossless links and 47 of 60
-at 15% loss, against 2 and 20 with the first version of this fix. The new one needs two kinds of contact at once, equal sizes, a rate near the route's capacity, and a sender that never retries, which neither lxmf 0.6.2 nor a ridgemesh node is.
-`test_other_contact_s_only_copy_of_a_reply_is_no_stock_retry` is the expected failure. With the limit of four drops, its script for a burst of four long replies showed all in one of two runs. The other lost one as `rate_limited`, as 0.4.0 does (`test_one_attempt_of_each_long_reply_in_a_burst_passes`, an expected failure).
+The same tester showed that the filter also dropped the only copy of a reply from another contact. [20.20](bug-20-20-only-copy-dropped-as-retry.md) fixes that, replaces the first condition above, and keeps the filter on after a restart or a move.
+The filter is kept for stock clients. Without it the simulator lost 18 of 60 replies of 240 bytes a minute behind two relays on lossless links, and 47 of 60 at 15% loss, against 2 and 20 with its first version.
+With the limit of four drops, the tester's script for a burst of four long replies showed all in one of two runs. The other lost one as `rate_limited`, as 0.4.0 does (`test_one_attempt_of_each_long_reply_in_a_burst_passes`, an expected failure).
 
 **Test.** `tests/gateway/test_stock_retries.py`, simulated. The cases with a ratchet fail without the fix. The finder's script shows 8 of 8 replies on real processes. With one relay and a reply every 45 s it showed 5 of 8, which led to [19.26](bug-19-26-fragment-retry-starves.md).
 
-**Cost.** A reply of the same size as an unproven one can pass only with a later attempt, up to 35 s late. If the handheld also has a ridgemesh outsider as a contact, that one's reply then waits for its retry.
+**Cost.** A reply of the same size as an unproven one can pass only with a later attempt, up to 35 s late.

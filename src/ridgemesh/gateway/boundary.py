@@ -49,7 +49,7 @@ from ridgemesh.gateway.whitelist.journal import Journal
 from ridgemesh.gateway.whitelist.tables import Whitelist
 from ridgemesh.radio.fragments import is_lookup_part
 
-RADIO_STATE_BYTES_MIN = 11_100
+RADIO_STATE_BYTES_MIN = 11_000
 
 # Handhelds' paths have their own tunnel, so that the gateway can reach its peers before it restores them.
 _HANDHELD_TUNNEL_HASH = sha256(b"ridgemesh handhelds").digest()
@@ -448,4 +448,6 @@ class Boundary:
         elif entry is not None and message_type == MessageType.PATH_TAKEN:
             self._paths.remove_reverse_path(handheld.address, entry, now_s)
         elif message_type == MessageType.OUTSIDER_CONTACT:
-            self._attachments.store_outsider_contact(handheld, entry, int.from_bytes(content[:2]), now_s)
+            # Release 0.5.0 omits the second age, so its contacts count as non-stock.
+            ages_s = int.from_bytes(content[:2]), int.from_bytes(content[2:4] or content[:2])
+            self._attachments.store_outsider_contact(handheld, entry, *ages_s, now_s)

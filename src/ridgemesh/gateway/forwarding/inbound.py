@@ -1,6 +1,5 @@
 """Backbone to radio: judges the packets that passed the filter. Being whitelisted is not being trusted."""
 
-import math
 from functools import partial
 
 from ridgemesh.backbone.announce import parse_announce
@@ -31,14 +30,13 @@ from ridgemesh.gateway.peers.channel import PeerChannel
 from ridgemesh.gateway.peers.routing import DeliveryRouter
 from ridgemesh.gateway.whitelist.entries import EntryKind, LocalEntry, PathState, ReplyEntry
 from ridgemesh.gateway.whitelist.filter import Verdict
-from ridgemesh.gateway.whitelist.handheld_cache import HandheldAttribute, HandheldCache
+from ridgemesh.gateway.whitelist.handheld_cache import HandheldCache
 from ridgemesh.gateway.whitelist.tables import Whitelist
 from ridgemesh.radio.translation import create_link_packet, create_link_payload, create_path_announce
 
 # A burst of forged proofs must leave some of the handheld's airtime for the real one.
 _REPEATED_PROOF_INTERVAL_S = 5.0
 _REPEATED_PROOF_LIMIT = Limit(b"proof", 1.0, 8 * _REPEATED_PROOF_INTERVAL_S)
-_RATCHET_LOOKUP_AGE_MAX_S = 3600.0  # A position report's lookup can precede its contact by 30 minutes.
 _LINK_REQUEST_SIZES = (64, 67)
 _LINK_BODY_BYTES_MAX = 496
 _LINK_CONTEXTS = (
@@ -129,10 +127,7 @@ class InboundForwarder:
                     payloads.create_inbound_packet(entry.handheld, response), now_s
                 )
                 is_contact = key == packet.destination and entry.lifetime_ticks > SENDER_LOOKUP_TICKS
-                if announce.ratchet:
-                    self._cache.set_time(HandheldAttribute.RATCHET_LOOKUP, entry.handheld, now_s)
-                else:
-                    self._cache.remove_attribute(HandheldAttribute.RATCHET_LOOKUP, entry.handheld)
+                self._cache.record_announce(announce.address, bool(announce.ratchet))
                 lifetime_ticks = entry.lifetime_ticks if is_contact else 0
                 self._whitelist.update_entry(EntryKind.REMOTE, key, ReplyEntry(lifetime_ticks), now_s)
         return verdict
@@ -210,8 +205,7 @@ class InboundForwarder:
         is_unsolicited = not entry.has_outsider_contact
         payload = payloads.InboundData(truncate_mac(body))
         # The detector can mistake a new reply for a retry, and only a stock client soon repeats that reply.
-        lookup_age_s = self._cache.get_age_s(HandheldAttribute.RATCHET_LOOKUP, short_address, now_s, math.inf)
-        if not is_unsolicited and lookup_age_s <= _RATCHET_LOOKUP_AGE_MAX_S:
+        if entry.has_only_stock_contacts:
             radio_packet = payloads.create_inbound_packet(short_address, payload)
             if self.airtime.is_surplus_retry(radio_packet, len(body), self._attachments.radio, now_s):
                 return Verdict.REPLAYED

@@ -241,7 +241,8 @@ class OutboundForwarder:
             for kind, _, reply in mentions
         )
         if is_contact:
-            self._attachments.record_outsider_contact(handheld, entry, now_s)
+            is_stock = self._attachments.is_stock_contact(mentions[0], entry)
+            self._attachments.record_outsider_contact(handheld, entry, is_stock, now_s)
         # The roster bounds members' addresses. Strangers cause accepted links, which have their own limit.
         has_quota = is_contact or packet.kind == PacketKind.GATEWAY_CONTROL
         quota_address = handheld.address if has_quota else None

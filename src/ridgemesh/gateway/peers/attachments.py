@@ -35,6 +35,7 @@ _LISTED_AGE_S = 5.0  # Lets the server answer a listing with a newer observation
 _BATCH_INTERVAL_PER_RECIPIENT_S = 0.05
 _RETRY_DELAY_MIN_S = 10.0  # An earlier message belongs to the same burst.
 _CONTACT_LIFETIME_S = (REPLY_LIFETIME_TICKS - 1) * TICK_S
+_NON_STOCK_AGE_MAX_S = 0xFFFF  # It also stands for no such contact.
 _OBSERVATION_DUE_MASK = LocalEntry(is_observation_due=True).encode()
 
 
@@ -78,9 +79,10 @@ class Attachments:
         short_address, cache = handheld.short_address, self._cache
         entry = self._whitelist.get_local(handheld.address) or LocalEntry()
         is_claim = not entry.is_attached
-        entry.has_outsider_contact |= (
-            is_claim and self._get_contact_age_s(short_address, now_s) <= _CONTACT_LIFETIME_S
-        )
+        if is_claim and self._get_contact_age_s(short_address, now_s) <= _CONTACT_LIFETIME_S:
+            entry.has_outsider_contact = True
+            non_stock_age_s = self._get_non_stock_age_s(short_address, entry, now_s)
+            entry.has_only_stock_contacts = non_stock_age_s > _CONTACT_LIFETIME_S
         listing_relay = packet.source if packet.source != short_address else 0
         unanswered_s = cache.get_age_s(HandheldAttribute.UNANSWERED_MESSAGE, short_address, now_s, 0)
         if is_claim or entry.lifetime_ticks <= LOCAL_LIFETIME_TICKS - LOCAL_REFRESH_TICKS:
@@ -114,7 +116,7 @@ class Attachments:
             self._send_batch(self._channel.list_adjacent_gateways(), claim, now_s)
         reports_contact = (packet.kind, packet.payload) == (PacketKind.ATTACH, 2 * short_address.to_bytes(2))
         if reports_contact and not entry.has_outsider_contact:
-            self.record_outsider_contact(handheld, entry, now_s)
+            self.record_outsider_contact(handheld, entry, False, now_s)
         return entry
 
     def record_transmitted_message(self, handheld: int, entry: LocalEntry, now_s: float) -> None:
@@ -136,21 +138,44 @@ class Attachments:
             self._cache.set_value(HandheldAttribute.SERVING_GATEWAY, handheld, server)
         self._update_entry(handheld, entry, now_s)
 
-    def record_outsider_contact(self, handheld: Member, entry: LocalEntry, now_s: float) -> None:
+    def is_stock_contact(self, mention: Mention, entry: LocalEntry) -> bool:
+        """A link's packet names no address, so it may continue any contact of the handheld with `entry`."""
+        if mention.kind == EntryKind.REMOTE:
+            return self._cache.is_stock_address(mention.key)
+        return entry.has_only_stock_contacts
+
+    def record_outsider_contact(
+        self, handheld: Member, entry: LocalEntry, is_stock: bool, now_s: float
+    ) -> None:
         """Tell the adjacent gateways too, because the outsider's reply goes to the owner of the hub path."""
-        self.store_outsider_contact(handheld, entry, 0, now_s)
+        self.store_outsider_contact(handheld, entry, 0, _NON_STOCK_AGE_MAX_S if is_stock else 0, now_s)
         peers = dict.fromkeys([*self._channel.list_adjacent_gateways(), entry.peer])
         self.send_outsider_contact(list(filter(None, peers)), handheld.short_address, now_s)
 
     def store_outsider_contact(
-        self, handheld: Member, entry: LocalEntry | None, age_s: int, now_s: float
+        self, handheld: Member, entry: LocalEntry | None, age_s: int, non_stock_age_s: int, now_s: float
     ) -> None:
         """Without an `entry`, only the cache keeps the contact, in case the handheld attaches here."""
         if age_s <= self._get_contact_age_s(handheld.short_address, now_s):
             self._cache.set_time(HandheldAttribute.OUTSIDER_CONTACT, handheld.short_address, now_s - age_s)
+        is_stock_only = self._store_non_stock_age(handheld.short_address, entry, non_stock_age_s, now_s)
         if entry:
-            entry.has_outsider_contact = True
+            entry.has_outsider_contact, entry.has_only_stock_contacts = True, is_stock_only
             self._update_entry(handheld.short_address, entry, now_s)
+
+    def _store_non_stock_age(
+        self, handheld: int, entry: LocalEntry | None, age_s: float, now_s: float
+    ) -> bool:
+        """Keep the lesser of `age_s` and the known age, and return whether that contact has expired."""
+        age_s = min(age_s, self._get_non_stock_age_s(handheld, entry, now_s))
+        self._cache.set_time(HandheldAttribute.NON_STOCK_CONTACT, handheld, now_s - age_s)
+        return age_s > _CONTACT_LIFETIME_S
+
+    def _get_non_stock_age_s(self, handheld: int, entry: LocalEntry | None, now_s: float) -> float:
+        has_contact = entry and entry.has_outsider_contact and not entry.has_only_stock_contacts
+        default_s = 0 if has_contact else math.inf
+        age_s = self._cache.get_age_s(HandheldAttribute.NON_STOCK_CONTACT, handheld, now_s, default_s)
+        return min(age_s, _NON_STOCK_AGE_MAX_S)
 
     def _get_contact_age_s(self, handheld: int, now_s: float) -> float:
         return self._cache.get_age_s(HandheldAttribute.OUTSIDER_CONTACT, handheld, now_s, math.inf)
@@ -160,7 +185,9 @@ class Attachments:
         for handheld, entry in self._iterate_handhelds(LocalEntry(has_outsider_contact=True).encode()):
             age_s = self._cache.get_age_s(HandheldAttribute.OUTSIDER_CONTACT, handheld, now_s, 0)
             self._cache.set_time(HandheldAttribute.OUTSIDER_CONTACT, handheld, now_s - age_s)
+            is_stock_only = self._store_non_stock_age(handheld, entry, math.inf, now_s)
             entry.has_outsider_contact = age_s <= _CONTACT_LIFETIME_S
+            entry.has_only_stock_contacts = entry.has_outsider_contact and is_stock_only
             self._update_entry(handheld, entry, now_s)
 
     def renew_lease(self, owner: int, server: int, handheld: int, entry: LocalEntry, now_s: float) -> None:
@@ -284,5 +311,6 @@ class Attachments:
         age_s = self._cache.get_age_s(HandheldAttribute.OUTSIDER_CONTACT, handheld, now_s, 0)
         if age_s > _CONTACT_LIFETIME_S:
             return
-        content = handheld.to_bytes(2) + int(age_s).to_bytes(2)
+        non_stock_age_s = self._get_non_stock_age_s(handheld, self.get_entry(handheld), now_s)
+        content = handheld.to_bytes(2) + int(age_s).to_bytes(2) + int(non_stock_age_s).to_bytes(2)
         self._channel.send_to_members(peers, MessageType.OUTSIDER_CONTACT, content, now_s)

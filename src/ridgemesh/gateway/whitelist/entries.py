@@ -46,7 +46,7 @@ class ValueLayout(NamedTuple):
 
 
 LAYOUTS = (  # Indexed by EntryKind.
-    ValueLayout(38, LOCAL_LIFETIME_TICKS, 15),
+    ValueLayout(39, LOCAL_LIFETIME_TICKS, 16),
     ValueLayout(4, REPLY_LIFETIME_TICKS, 13),  # In memory, PENDING_REQUEST_FLAG replaces the attributes.
     ValueLayout(18, REPLY_LIFETIME_TICKS, 13),
     ValueLayout(18, REPLY_LIFETIME_TICKS, 14),
@@ -92,13 +92,14 @@ class _BitFields:
 class LocalEntry(_BitFields):
     """A handheld that the radio side has mentioned."""
 
-    _WIDTHS = (6, 13, 1, 1, 1, 1, 1, 1, 1, 3, 3, 6)
+    _WIDTHS = (6, 13, 1, 1, 1, 1, 1, 1, 1, 1, 3, 3, 6)
 
     lifetime_ticks: int = 0
     # If attached, the other gateway that may own the hub path, or 0. Otherwise the one that serves it.
     peer: int = 0
     is_attached: bool = False
     has_outsider_contact: bool = False
+    has_only_stock_contacts: bool = False  # It has a contact, and each one repeats an unproven reply.
     # The remaining fields are volatile.
     is_heard: bool = False  # Since this boot.
     is_observation_due: bool = False

@@ -12,6 +12,7 @@ _RECORD_COUNT_MAX = 1500
 ATTRIBUTE_BYTES_MAX = _RECORD_COUNT_MAX * (KEY_BYTES + _VALUE_BYTES)
 _TICKS_PER_S = 8  # Times wrap after 24 days.
 _SHORT_ADDRESS_BITS = 13
+_STOCK_ADDRESS_PREFIX = 7  # Of the keys that no `HandheldAttribute` uses.
 
 
 class HandheldAttribute(IntEnum):
@@ -20,7 +21,7 @@ class HandheldAttribute(IntEnum):
     UNANSWERED_MESSAGE = 3  # The first one that was transmitted since the observation.
     OUTSIDER_CONTACT = 4
     ANNOUNCE_REQUEST = 5
-    RATCHET_LOOKUP = 6  # Its latest path response had a ratchet, as that of a stock client has.
+    NON_STOCK_CONTACT = 6  # The latest contact with an outsider that is not known as a stock client.
 
 
 class HandheldCache:
@@ -49,8 +50,25 @@ class HandheldCache:
     def set_time(self, attribute: HandheldAttribute, handheld: int, time_s: float) -> None:
         self.set_value(attribute, handheld, _convert_to_ticks(time_s))
 
+    def is_stock_address(self, address: bytes) -> bool:
+        key, value = _split_address(address)
+        return self._records.get_value(key) == value
 
-def _create_key(attribute: HandheldAttribute, handheld: int) -> int:
+    def record_announce(self, address: bytes, has_ratchet: bool) -> None:
+        """A stock client announces a ratchet, and a ridgemesh node does not."""
+        key, value = _split_address(address)
+        if has_ratchet:
+            self._records.set_value(key, value)
+        elif self.is_stock_address(address):
+            self._records.remove_key(key)
+
+
+def _split_address(address: bytes) -> tuple[int, bytes]:
+    """Return a record's key and value, which together hold 37 bits of `address`."""
+    return _create_key(_STOCK_ADDRESS_PREFIX, int.from_bytes(address[:KEY_BYTES])), address[-_VALUE_BYTES:]
+
+
+def _create_key(attribute: int, handheld: int) -> int:
     return attribute << _SHORT_ADDRESS_BITS | handheld % (1 << _SHORT_ADDRESS_BITS)
 
 

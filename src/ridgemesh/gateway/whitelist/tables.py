@@ -318,11 +318,13 @@ class Whitelist:
         )
         if value is not None and record.kind == EntryKind.LOCAL:
             # The radio knows better than any replica where a handheld is, but not whom it wrote to earlier.
-            contact_flag = (value | merged_value) & LocalEntry(has_outsider_contact=True).encode()
+            entry, stored_entry = LocalEntry.decode(value), LocalEntry.decode(merged_value)
+            stock_flags = [e.has_only_stock_contacts for e in (entry, stored_entry) if e.has_outsider_contact]
             # Either record can be stale. The survey corrects a wrong claim, but no wrong concession.
-            entry = LocalEntry.decode(value)
-            is_kept = entry.is_heard or entry.is_attached > LocalEntry.decode(merged_value).is_attached
-            merged_value = contact_flag | (value if is_kept else merged_value)
+            entry = entry if entry.is_heard or entry.is_attached > stored_entry.is_attached else stored_entry
+            entry.has_outsider_contact = bool(stock_flags)
+            entry.has_only_stock_contacts = min(stock_flags, default=False)
+            merged_value = entry.encode()
         merged = layout.create_record(record.kind, record.key, merged_value)
         if merged == current:
             return None
