@@ -25,4 +25,4 @@ On real processes with rns 0.9.3 as the hub, six handhelds were patched to defer
 The first version left a deferring handheld's public call sign unpublished until its next boot, because no gateway asked any more. Such a handheld now announces itself at a random time within 6 hours, or when it deals with an outsider (`test_deferred_call_sign.py`).
 
 The tester of the gateway, a model, showed that a gateway which has lost its flash also falls back to the presigned announce, after the handheld has sent its own. A gateway now asks for the handheld's own whenever that one
-looks up an outsider. An idle handheld's call sign stays unpublished until then or until its restart, because the gateway cannot know that it is public. Both are cases of `test_gateway_that_lost_a_handheld_s_own_announce_asks_for_it`, the second an expected failure.
+looks up an outsider. [20.21](bug-20-21-presigned-announce-hides-call-sign.md) covers an idle handheld.

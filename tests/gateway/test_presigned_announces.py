@@ -62,10 +62,7 @@ def test_damaged_presigned_announce_is_not_stored(content):
     assert store.load_announce(member) is None
 
 
-IDLE = pytest.mark.xfail(strict=True, raises=AssertionError, reason="a presigned path ends the requests")
-
-
-@pytest.mark.parametrize("writes_to_outsider", [True, pytest.param(False, marks=IDLE)])
+@pytest.mark.parametrize("writes_to_outsider", [True, False])
 def test_gateway_that_lost_a_handheld_s_own_announce_asks_for_it(writes_to_outsider):
     """Only that one can have a public call sign."""
     rig, gateway = create_idle_rig()
@@ -75,3 +72,22 @@ def test_gateway_that_lost_a_handheld_s_own_announce_asks_for_it(writes_to_outsi
         gateway.deliver_payload(handheld, payloads.PathRequest(bytes(16)))
     rig.advance_time(20 if writes_to_outsider else 1200)
     assert rig.hub.federation.select_path(rig.identities[handheld].address).announce.emission_time_s
+
+
+def test_requests_for_own_announces_skip_a_handheld_that_is_off_and_end():
+    rig, gateway = create_idle_rig(handheld_count=3)
+    silent_handheld, *others = rig.handhelds
+    del rig.serving_gateways[silent_handheld]
+    rig.advance_time(1500)
+    assert sorted(packet.destination for packet in gateway.radio_packets) == [silent_handheld, *others]
+
+
+@pytest.mark.parametrize(("attribute", "value"), [("queued_bytes", 1), ("busy_share", 0.2)])
+def test_request_for_an_own_announce_waits_for_an_idle_radio(attribute, value):
+    rig, gateway = create_idle_rig(handheld_count=1)
+    setattr(gateway, attribute, value)
+    rig.advance_time(1000)
+    assert gateway.radio_packets == []
+    setattr(gateway, attribute, 0)
+    rig.advance_time(70)
+    assert len(gateway.list_payloads(payloads.AnnounceRequest)) == 1

@@ -147,7 +147,15 @@ class Boundary:
             arena, channel, attachments, backlog, cache, hold_queue, aggregator, random
         )
         paths = self._paths = PathStateMachine(
-            whitelist, channel, attachments, self._announces, self._pacer, cache, self._record_restart, now_s
+            whitelist,
+            channel,
+            attachments,
+            self._announces,
+            self._pacer,
+            cache,
+            radio_parameters,
+            self._record_restart,
+            now_s,
         )
         self._outbound = OutboundForwarder(
             hold_queue,

@@ -17,7 +17,7 @@ from ridgemesh.gateway.whitelist.tables import Whitelist
 # Slots for this many members take 17 minutes, about as long as the radio needs to deliver their announces.
 IMMEDIATE_MEMBER_COUNT_MAX = 750
 REQUEST_INTERVAL_S = 150.0
-_BUSY_SHARE_MIN = 0.15
+BUSY_SHARE_MIN = 0.15
 BUSY_TURN_COUNT = 14  # An exchange takes about five frames, like a message with its proof.
 
 
@@ -96,5 +96,5 @@ class DeferredPublication:
         writers = [handheld for handheld, has_contact in has_outsider_contact.items() if has_contact]
         if writers and self._turn_count % 2 == 0:
             return writers
-        is_quiet = self._attachments.radio.busy_share < _BUSY_SHARE_MIN
+        is_quiet = self._attachments.radio.busy_share < BUSY_SHARE_MIN
         return list(has_outsider_contact) if is_quiet or self._turn_count % BUSY_TURN_COUNT == 1 else []

@@ -20,9 +20,11 @@ from ridgemesh.backbone.member_channel import MessageType
 from ridgemesh.backbone.member_codec import NONCE_BYTES, Stamp
 from ridgemesh.backbone.pacing import AnnouncePacer
 from ridgemesh.core.payloads import AnnounceReply, AnnounceRequest, create_inbound_packet
+from ridgemesh.core.ports import RadioParameters
 from ridgemesh.core.radio_packet import Packet, PacketKind
 from ridgemesh.crypto.roster import Member
 from ridgemesh.gateway.paths.announce_store import AnnounceStore, StoredAnnounce
+from ridgemesh.gateway.paths.presigned_replacement import PresignedReplacement
 from ridgemesh.gateway.paths.publication import DeferredPublication
 from ridgemesh.gateway.peers.attachments import Attachments
 from ridgemesh.gateway.peers.channel import PeerChannel
@@ -73,6 +75,7 @@ class PathStateMachine:
         store: AnnounceStore,
         pacer: AnnouncePacer,
         cache: HandheldCache,
+        radio_parameters: RadioParameters,
         record_restart: Callable[[int, int, float], None],
         now_s: float,
     ) -> None:
@@ -84,6 +87,7 @@ class PathStateMachine:
         self._store = store
         self._pacer = pacer
         self._publication = DeferredPublication(whitelist, channel.roster, attachments, store)
+        self._replacement = PresignedReplacement(whitelist, store, attachments.radio, radio_parameters)
         self._cache = cache
         self._record_restart = record_restart
         self._is_running = False
@@ -100,12 +104,15 @@ class PathStateMachine:
         """Probe every attached handheld at the next sweep. The handhelds' tunnel must be open."""
         self._is_running = self._is_full_check_due = True
         self._publication.start_timer(self._channel.own_short_address, now_s)
+        if not self._publication.is_enabled:  # That has its own requests.
+            self._replacement.start_timer(max(now_s, self._booted_at_s + IDLE_HOLDOFF_S))
         self.schedule_sweep(now_s)
 
     def stop_sweeps(self, now_s: float) -> None:
         self._is_running = False
         self._sweep_time_s = self._announce_time_s = math.inf
         self._publication.stop_timer()
+        self._replacement.stop_timer()
         for address, entry in self._whitelist.iterate_locals(LocalEntry(has_reverse_path=True).encode()):
             self.remove_reverse_path(address, entry, now_s)
 
@@ -225,8 +232,8 @@ class PathStateMachine:
             if not entry.request_count:
                 self._check_boot_announce(handheld, announce, reply.instance_id, now_s)
             suffix = b"" if entry.request_count else _BOOT_FLAG + reply.instance_id
-            is_confirmed = entry.path_state == PathState.CONFIRMED
-            is_redundant = is_confirmed and self._is_announce_redundant(handheld, announce)
+            is_unneeded = entry.path_state == PathState.CONFIRMED and not entry.request_count
+            is_redundant = is_unneeded and self._is_announce_redundant(handheld, announce)
             self._replicate_announce(handheld, announce, now_s, suffix)
             if not entry.request_count and self._publication.claim_announce(handheld):
                 self._pacer.request_slot()
@@ -257,7 +264,9 @@ class PathStateMachine:
             self._send_message([peer], MessageType.ANNOUNCE, handheld, _ANNOUNCE.pack(*announce), now_s)
 
     def get_timer(self) -> float:
-        return min(self._sweep_time_s, self._announce_time_s, self._publication.timer_s)
+        return min(
+            self._sweep_time_s, self._announce_time_s, self._publication.timer_s, self._replacement.timer_s
+        )
 
     def handle_timer(self, now_s: float) -> None:
         if now_s >= self._sweep_time_s:
@@ -268,6 +277,12 @@ class PathStateMachine:
             self._send_next_announce(now_s)
         if now_s >= self._publication.timer_s:
             self._publication.handle_timer(now_s < self._booted_at_s + IDLE_HOLDOFF_S, now_s)
+        if now_s >= self._replacement.timer_s:
+            selection = self._replacement.select_handheld(
+                self._channel.roster, self._get_request_age_s, now_s
+            )
+            if selection and now_s >= self._request_allowed_s + self._idle_delay_s:
+                self._request_announce(*selection, now_s)
 
     def _confirm_path(self, address: bytes, entry: LocalEntry, owner: int, now_s: float) -> None:
         entry.peer, entry.needs_path, entry.request_count = owner, False, 0
