@@ -23,4 +23,8 @@ reached the gateway, so the gateway freed the entry and dropped the link proof. 
 where a pending link has none. Sending no close passed these schedules, but left unanswered requests in the gateway's table. The checker now also sees closes on the radio, which widens it.
 `test_link_proof_is_a_reply_unless_its_handheld_has_closed_that_link` limits that to the same link, handheld and gateway. A second model read and accepted this change.
 
-**Cost:** None in the product.
+**Members' bytes.** `congested` still counted members' packets toward the 4,500 bytes, which the promise does not. A gateway that refused replies behind members' packets therefore passed.
+Each listed refusal now has the outsiders' bytes and the queue's capacity. Members' packets excuse it only through the duty cycle or a queue without room, and the new rule excuses nothing that the earlier one reported.
+`test_limit_on_outsiders_bytes_that_counts_members_packets` plants that fault, and `test_members_packets_excuse_a_refusal_only_by_filling_the_queue` has the boundaries. Both fail with the earlier rule.
+
+**Cost:** The log of refusals takes 64 bytes more of a gateway's arena.

@@ -27,6 +27,4 @@ The script also showed [19.23](bug-19-23-repeated-lookups-dropped.md). On real p
 Below 10%, a gateway therefore ignores a routine path request while its replies need over 80 s, and the handheld asks again (`test_low_duty_cycle_s_backlog_defers_a_lookup`).
 Seeds 6001 to 6003 then pass. With 0.4.0, a reply waits over 600 s on seed 6004. No seed shows that now, but only four were run, and nothing bounds that wait.
 
-Seed 6004 is an expected failure for a false report of the checker. A handheld looked up its own announce, as a wiped one does, and the gateway queued the response. The checker knows a path response by its public key.
-When the gateway published that handheld's announce 118 s later, the checker found the key in it, took that for a handover, and allowed 120 s instead of 600 s. A trace shows the response still in the queue after 256 s, shortly before the run ends.
-`ReplyChecker.record_outbound_packet` should count only a tagged delivery as a handover. That was not changed or tested.
+The checker's false report on seed 6004 is [20.22](bug-20-22-announce-taken-for-a-handover.md), and the wait is [20.23](bug-20-23-wait-at-a-low-duty-cycle.md).

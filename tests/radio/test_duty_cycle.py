@@ -5,8 +5,11 @@ from random import Random
 
 import pytest
 from support.radio_mesh import create_settled_mesh
-from support.simulation import create_simulation
+from support.simulation import call_node, create_simulation
 
+from ridgemesh.backbone.framing import encode_frame
+from ridgemesh.backbone.packet import BackbonePacket, PacketType, create_proof
+from ridgemesh.core import payloads
 from ridgemesh.core.errors import InputError
 from ridgemesh.core.ports import RadioParameters
 from ridgemesh.radio.duty_cycle import WINDOW_S, DutyCycleLimiter
@@ -101,13 +104,8 @@ def test_overloaded_district_keeps_the_limit_across_restarts_and_delivers_an_eme
         assert compute_peak_percent(frames) <= 3
 
 
-FALSE_HANDOVER = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the checker takes an announce for a handover"
-)
-
-
 @pytest.mark.slow
-@pytest.mark.parametrize("seed", [6001, pytest.param(6004, marks=FALSE_HANDOVER)])
+@pytest.mark.parametrize("seed", [6001, 6004])
 def test_gateways_admit_only_the_replies_that_a_duty_cycle_of_one_percent_can_transmit(seed):
     sizes = {"relays": 13, "gateways": 4, "handhelds": 200, "coordinators": 5, "outsiders": 30}
     options = GeneratorOptions(
@@ -118,6 +116,30 @@ def test_gateways_admit_only_the_replies_that_a_duty_cycle_of_one_percent_can_tr
     simulator = Simulator(parse_scenario(document))
     assert simulator.run_scenario()["violations"] == []
     assert simulator.runner.recorder.boundary.count_reply_outcomes()["forwarded"] > 10
+
+
+LATE_PROOFS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="their airtime exceeds 1% of 600 s"
+)
+
+
+@pytest.mark.parametrize("timeout_s", [pytest.param(600, marks=LATE_PROOFS), 2400])
+def test_simultaneous_proofs_at_a_duty_cycle_of_one_percent_are_all_transmitted(timeout_s):
+    """The gateway must admit the first proof of each packet that it has forwarded."""
+    options = {"backbone": {"announces_per_s": 0.001}, "radio": {"duty_cycle_percent": 1}}
+    simulation = create_simulation(handheld_count=1, startup_s=1200, **options)
+    gateway, random = simulation.gateways[0], Random(1)
+    handheld = gateway.node.boundary.channel.roster.find_member(simulation.handhelds[0].address)
+    signatures = [random.randbytes(64) for _ in range(16)]
+    for signature in signatures:
+        data = payloads.OutboundData(bytes(16), random.randbytes(96))
+        packet = payloads.create_outbound_packet(handheld.short_address, data)
+        call_node(gateway, gateway.node.boundary.receive_radio_packet, packet)
+        proof = create_proof(BackbonePacket(PacketType.DATA, *data).compute_hash(), signature)
+        call_node(gateway, gateway.node.receive_uplink_bytes, encode_frame(proof.encode()))
+    simulation.advance_time(timeout_s)
+    frames = " ".join(record["frame"] for record in simulation.read_trace("transmitted"))
+    assert all(signature.hex() in frames for signature in signatures)
 
 
 def test_acks_and_beacons_do_not_keep_a_long_packet_out_of_every_frame():

@@ -7,12 +7,14 @@ import pytest
 from support.frames import encode_packet_frame
 from support.simulation import create_scenario_document
 
+from ridgemesh.backbone.announce import create_announce
 from ridgemesh.backbone.packet import (
     BackbonePacket,
     Context,
     DestinationType,
     PacketType,
     compute_link_id,
+    create_path_request,
     create_proof,
     create_tunnel_synthesis,
 )
@@ -139,13 +141,30 @@ class Script:
         for index in range(int(900 / interval_s)):
             self._scheduler.call_at(index * interval_s, self._checker.record_transmission, "relay0", frame)
 
-    def report_status(self, at_s, is_waiting=False, refusals=(), refusal_count=None, row_count=1):
-        """`refusals` has pairs of a packet's body and the bytes that were queued."""
+    def report_status(
+        self,
+        at_s,
+        is_waiting=False,
+        refusals=(),
+        refusal_count=None,
+        row_count=1,
+        member_bytes=0,
+        capacity_bytes=15_000,
+    ):
+        """`refusals` has pairs of a packet's body and the outsiders' bytes that were queued."""
         self._scheduler.run_until(at_s)
         backlog = {
             "waiting_handhelds": [self._addresses["handheld0"]] * is_waiting,
             "refusal_count": refusal_count or len(refusals),
-            "latest_refusals": [{"body_crc32": crc32(body), "queued_bytes": size} for body, size in refusals],
+            "latest_refusals": [
+                {
+                    "body_crc32": crc32(body),
+                    "queued_bytes": size + member_bytes,
+                    "outsider_bytes": size,
+                    "capacity_bytes": capacity_bytes,
+                }
+                for body, size in refusals
+            ],
         }
         whitelist = {table: {"count": row_count} for table in ("remote_addresses", "awaited_proofs")}
         self._checker.record_status("gateway0", {"backlog": backlog, "whitelist": whitelist})
@@ -160,6 +179,27 @@ class Script:
         response = payloads.PathResponse(target.public_key)
         self._transmit_packet(
             "gateway0", payloads.create_inbound_packet(self._addresses["handheld0"], response)
+        )
+
+    def receive_own_announce(self, at_s):
+        """Have handheld0 look itself up, and gateway0 receive the response. Return that announce."""
+        self.contact_outsider()
+        self._scheduler.run_until(at_s)
+        identity = self._district.identities["handheld0"]
+        self._receive_payload("gateway0", "handheld0", payloads.PathRequest(identity.address))
+        self.send_packet(at_s, create_path_request(identity.address, Random(1)))
+        announce = create_announce(identity, 1)
+        self._checker.record_uplink_packet("gateway0", announce.to_packet(is_path_response=True), False)
+        return announce
+
+    def send_packet(self, at_s, packet):
+        self._scheduler.run_until(at_s)
+        self._checker.record_uplink_packet("gateway0", packet, is_outbound=True)
+
+    def transmit_payload(self, at_s, payload):
+        self._scheduler.run_until(at_s)
+        self._transmit_packet(
+            "gateway0", payloads.create_inbound_packet(self._addresses["handheld0"], payload)
         )
 
     def inject_fault(self, name, fault_type, start_s, end_s, is_disk_lost=False, connection_delay_s=1):
@@ -654,3 +694,42 @@ def test_targeted_flood_excuses_no_members_reply(script):
 def test_path_response_from_a_peer_needs_a_request_by_its_recipient(script, requester, expected_violations):
     script.forward_path_response(requester)
     assert script.violations == expected_violations
+
+
+@pytest.mark.parametrize(("is_transmitted", "expected_outcome"), [(True, "forwarded"), (False, "dropped")])
+def test_announce_hands_over_no_path_response_with_its_key(script, is_transmitted, expected_outcome):
+    announce = script.receive_own_announce(10)
+    script.send_packet(100, announce.to_packet())
+    script.transmit_reply(100, OTHER_REPLY)
+    script.report_status(200, is_waiting=True)
+    if is_transmitted:
+        script.transmit_payload(210, payloads.PathResponse(announce.public_key))
+    assert script.count_outcomes() == {expected_outcome: 1}
+
+
+def test_announce_excuses_no_dropped_path_response_with_its_key(script):
+    """Its destination was taken for the next node, whose restart then counted as `backbone_down`."""
+    script.inject_fault("handheld0", "crash", 50, 80)
+    announce = script.receive_own_announce(10)
+    script.send_packet(100, announce.to_packet())
+    assert script.count_outcomes() == {"dropped": 1}
+
+
+@pytest.mark.parametrize(
+    ("outsider_bytes", "member_bytes", "capacity_bytes", "expected_outcome"),
+    [
+        (4501, 3000, 15_000, "congested"),
+        (4500, 3000, 15_000, "dropped"),
+        (0, 11_300, 15_000, "dropped"),
+        (0, 11_301, 15_000, "congested"),
+        (2000, 3000, 7000, "congested"),
+        (1500, 3000, 3000, "dropped"),
+    ],
+)
+def test_members_packets_excuse_a_refusal_only_by_filling_the_queue(
+    script, outsider_bytes, member_bytes, capacity_bytes, expected_outcome
+):
+    script.contact_outsider()
+    refusals = [(script.receive_outsider_reply(40), outsider_bytes)]
+    script.report_status(60, refusals=refusals, member_bytes=member_bytes, capacity_bytes=capacity_bytes)
+    assert script.count_outcomes() == {expected_outcome: 1}

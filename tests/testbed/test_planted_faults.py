@@ -2,16 +2,19 @@
 
 from itertools import count
 from random import Random
+from types import SimpleNamespace
 
 import pytest
 from field_cases.overloads import build_outsider_overload
-from support.simulation import create_simulation
+from support.simulation import call_node, create_simulation
 from support.traffic import assert_delivered, reboot_nodes
 
 from ridgemesh.backbone.session import UplinkSession
+from ridgemesh.core.radio_packet import Packet, PacketKind
 from ridgemesh.gateway.boundary import Boundary
 from ridgemesh.gateway.forwarding import backlog
 from ridgemesh.gateway.forwarding.backlog import RadioBacklog
+from ridgemesh.gateway.forwarding.untagged import UntaggedAirtime
 from ridgemesh.gateway.peers import attachments
 from ridgemesh.gateway.peers.messages import Result
 from ridgemesh.gateway.peers.routing import DeliveryRouter
@@ -229,3 +232,29 @@ def test_dropped_responses_to_simultaneous_requests_for_one_path(monkeypatch):
     assert violations
     for violation in violations:
         assert f"for {violation['node'].replace('gateway', 'handheld')} " in violation["detail"]
+
+
+@pytest.mark.parametrize("is_faulty", [False, True])
+def test_limit_on_outsiders_bytes_that_counts_members_packets(monkeypatch, is_faulty):
+    simulation, admit_packet = create_contacted_simulation(), UntaggedAirtime.admit_packet
+    gateway, handheld, outsider = simulation.gateways[0], simulation.handhelds[0], simulation.outsiders[0]
+
+    def admit_by_total_bytes(self, packet, traffic_class, radio, *arguments):
+        totals = SimpleNamespace(queued_bytes=radio.queued_bytes, queued_outsider_bytes=radio.queued_bytes)
+        return admit_packet(self, packet, traffic_class, totals, *arguments)
+
+    if is_faulty:
+        monkeypatch.setattr(UntaggedAirtime, "admit_packet", admit_by_total_bytes)
+    destination = gateway.node.boundary.channel.roster.find_member(handheld.address).short_address
+    for index in range(36):
+        packet = Packet(PacketKind.MESSAGE, 1, destination, bytes([index]) * 100)
+        assert call_node(gateway, gateway.node.radio.send_packet, packet)
+    messenger = outsider.node.messenger
+    messenger._outbox._start_attempt = lambda flow, now_s: False  # Retries would exceed the airtime limits.
+    for index in range(7):
+        message_id = outsider.send_text(handheld.address, str(index) * 200)
+        ((_, transfer),) = messenger._outbox.find_transfers((message_id,))
+        for packet in transfer.create_attempt(outsider.host.now_s):
+            outsider.node.send_packet(packet, outsider.host.now_s)
+    simulation.advance_time(600)
+    assert bool(list_details(simulation.create_report())) == is_faulty

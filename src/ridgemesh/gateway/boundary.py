@@ -49,7 +49,7 @@ from ridgemesh.gateway.whitelist.journal import Journal
 from ridgemesh.gateway.whitelist.tables import Whitelist
 from ridgemesh.radio.fragments import is_lookup_part
 
-RADIO_STATE_BYTES_MIN = 11_000
+RADIO_STATE_BYTES_MIN = 10_960
 
 # Handhelds' paths have their own tunnel, so that the gateway can reach its peers before it restores them.
 _HANDHELD_TUNNEL_HASH = sha256(b"ridgemesh handhelds").digest()

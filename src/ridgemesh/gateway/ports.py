@@ -29,6 +29,9 @@ class RadioPort(Protocol):
     def queued_outsider_bytes(self) -> int:
         """The part of `queued_bytes` that outsiders have sent."""
 
+    @property
+    def queue_capacity_bytes(self) -> int: ...
+
     def send_packet(self, packet: Packet, now_s: float) -> bool: ...
 
     def replace_packet(self, old_packet: Packet, new_packet: Packet, now_s: float) -> bool: ...

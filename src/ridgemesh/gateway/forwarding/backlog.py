@@ -30,7 +30,8 @@ _DRAIN_TIME_MAX_S = 160  # Under a low duty cycle or bit rate, this is reached b
 _MEMBER_DRAIN_TIME_MAX_S = _DRAIN_TIME_MAX_S / 2  # The rest is for outsiders, which cannot wait.
 _FRAME_OVERHEAD_BYTES = 40  # With the preamble. A gateway that gets few frames also has many acks for each.
 _REFUSAL_COUNT = 16
-_REFUSAL = struct.Struct(">IH")  # CRC-32 of the backbone packet's body, queued bytes
+_REFUSAL = struct.Struct(">IHHH")
+_REFUSAL_FIELDS = "body_crc32", "queued_bytes", "outsider_bytes", "capacity_bytes"
 
 
 class RadioBacklog:
@@ -92,10 +93,11 @@ class RadioBacklog:
 
     def record_refusal(self, body: bytes) -> None:
         """Record that an outsider's packet with `body` was dropped, if the queue may be the cause."""
-        queued_bytes = self._attachments.radio.queued_bytes
-        if queued_bytes > CONGESTED_BACKLOG_BYTES or self.is_drain_time_exceeded():
+        radio = self._attachments.radio
+        if radio.queued_bytes > CONGESTED_BACKLOG_BYTES or self.is_drain_time_exceeded():
             offset = self._refusal_count % _REFUSAL_COUNT * _REFUSAL.size
-            _REFUSAL.pack_into(self._refusals, offset, crc32(body), queued_bytes)
+            sizes = radio.queued_bytes, radio.queued_outsider_bytes, radio.queue_capacity_bytes
+            _REFUSAL.pack_into(self._refusals, offset, crc32(body), *sizes)
             self._refusal_count += 1
 
     def get_status(self) -> dict[str, Any]:
@@ -106,9 +108,9 @@ class RadioBacklog:
             ),
             "refusal_count": self._refusal_count,
             "latest_refusals": [
-                {"body_crc32": checksum, "queued_bytes": queued_bytes}
-                for checksum, queued_bytes in _REFUSAL.iter_unpack(self._refusals)
-                if queued_bytes
+                dict(zip(_REFUSAL_FIELDS, values, strict=True))
+                for values in _REFUSAL.iter_unpack(self._refusals)
+                if values[1]
             ],
         }
 

@@ -89,9 +89,11 @@ class ReplyChecker:
         self.loads[gateway].outsider_airtime.record_outbound_packet(packet)
         if decoded.result:
             self._record_result(gateway, decoded.result)
+        if not decoded.is_tagged:  # An announce has the public key of a path response, and hands nothing on.
+            return
         content = self._find_content(decoded.plaintext)
         copies = self._pending.get(content, [])
-        is_challenge = decoded.is_tagged and decoded.delivery_id is None and not decoded.member_packet
+        is_challenge = decoded.delivery_id is None and not decoded.member_packet
         if copies and is_challenge and all(self._is_stale(copy, gateway) for copy in copies):
             self._outcomes["gateway_down"] += 1
             del self._pending[content], self._delivery_ids[content]  # An answer makes it pending again.
