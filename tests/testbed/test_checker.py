@@ -56,7 +56,13 @@ def drop_packets_for(simulation, gateway, address):
         inner = decoder.decode_packet(packet).member_packet
         return roster.get_member(inner.destination).address if inner else packet.destination
 
-    intercept_uplink(gateway, lambda packet: get_final_destination(packet) == address)
+    # The handheld soon looks up its own announce, and that response answers a new contact.
+    intercept_uplink(
+        gateway,
+        lambda packet: (
+            packet.packet_type is not PacketType.ANNOUNCE and get_final_destination(packet) == address
+        ),
+    )
 
 
 def intercept_uplink(gateway, consume_packet):
