@@ -11,7 +11,15 @@ from typing import NamedTuple
 
 from ridgemesh.crypto.roster import Member, Role
 from ridgemesh.messaging.context import MessagingContext
-from ridgemesh.messaging.model import COMMAND_RECIPIENT, InboxMessage, Notice, OutboxMessage, get_notice
+from ridgemesh.messaging.model import (
+    COMMAND_RECIPIENT,
+    InboxMessage,
+    Notice,
+    NoticeKind,
+    OutboxMessage,
+    get_notice,
+)
+from ridgemesh.messaging.store.notices import list_received_copies
 from ridgemesh.messaging.store.teams import (
     list_member_team_notices,
     list_received_team_notices,
@@ -109,14 +117,18 @@ def list_possible_teams(
 
 
 def _read_sent_assignments(context: MessagingContext) -> dict[bytes, Assignment]:
-    messages = [m for m in list_sent_team_notices(context.store) if context.find_member(m.recipient)]
+    reported_ids, assignments = read_reported_ids(context), {}
+    messages = list_sent_team_notices(context.store)
+    for address in sorted(reported_ids.keys() - {message.recipient for message in messages}):
+        if unreleased := _find_unreleased_notice(context, address, reported_ids[address]):
+            messages.append(unreleased)
+    messages = [message for message in messages if context.find_member(message.recipient)]
     teams: defaultdict[str, set[bytes]] = defaultdict(set)
     for message in messages:
         teams[get_notice(message).team].add(message.recipient)
     current_notices = {
         n for n in set(map(get_notice, messages)) if {*decode_members(context, n)} == teams[n.team]
     }
-    reported_ids, assignments = read_reported_ids(context), {}
     for message in messages:
         notice = get_notice(message)
         is_replaced = reported_ids.get(message.recipient, b"") > notice.notice_id
@@ -124,6 +136,18 @@ def _read_sent_assignments(context: MessagingContext) -> dict[bytes, Assignment]
             notice, message, is_replaced or notice not in current_notices
         )
     return assignments
+
+
+def _find_unreleased_notice(
+    context: MessagingContext, address: bytes, reported_id: bytes
+) -> OutboxMessage | None:
+    """Return the last notice that put `address` in a team, if it has ignored its release as older."""
+    sent = list_member_team_notices(context.store, address)
+    reports = list_received_copies(context.store, NoticeKind.TEAM, reported_id)
+    is_in_team = any(report.sender == address and get_notice(report).team for report in reports)
+    if is_in_team and sent and get_notice(sent[-1]).notice_id < reported_id:
+        return next((message for message in reversed(sent) if get_notice(message).team), None)
+    return None
 
 
 def find_own_notice(context: MessagingContext) -> InboxMessage | None:

@@ -1,5 +1,6 @@
 """How a coordinator forms, changes and disbands a team of the day. Each change is a notice to its members."""
 
+import zlib
 from collections.abc import Collection, Mapping
 from dataclasses import replace
 
@@ -78,14 +79,19 @@ class TeamService:
             )
         assignments, kept_addresses = read_assignments(self._context), {member.address for member in members}
         source_teams = {assignments[address].notice.team for address in kept_addresses & assignments.keys()}
+        has_other_members = kept_addresses != {member.address for member in previous_members}
         with self._messenger.fanout.open_transaction():
-            self._notify_members(name, members, text, now_s)
+            self._notify_members(name, members, text, has_other_members, now_s)
             self._notify_departure(
                 name, [m for m in previous_members if m.address not in kept_addresses], now_s
             )
             for team in sorted(source_teams - {name}):
-                if find_newest_assignment(read_assignments(self._context), team):
-                    self._notify_members(team, self._list_members(team), None, now_s)
+                remaining = {
+                    address: assignment
+                    for address, assignment in assignments.items()
+                    if assignment.notice.team == team and address not in kept_addresses
+                }
+                self._send_member_list(remaining, self._list_members(team), now_s)
 
     def disband_team(self, name: str, now_s: float) -> None:
         """Return the members of the team of the day `name` to their teams in the roster."""
@@ -96,10 +102,7 @@ class TeamService:
         self._notify_departure(name, self._list_members(name) if is_present else [], now_s)
 
     def renumber_members(self, now_s: float) -> None:
-        """Send the member list again to each team in which a roster merge has changed a short address.
-
-        The id of the new notice directly follows that of the old one, so any later change prevails.
-        """
+        """Send the member list again to each team in which a roster merge has changed a short address."""
         context = self._context
         assignments = read_assignments(context)
         teams = {
@@ -108,15 +111,9 @@ class TeamService:
         if not teams or context.is_own_device_revoked():
             return
         with self._messenger.fanout.open_transaction():
-            for notice in dict.fromkeys(a.notice for a in assignments.values() if a.notice.team in teams):
-                recipients = [address for address, a in assignments.items() if a.notice == notice]
-                number = min(int.from_bytes(notice.notice_id) + 1, 256**NOTICE_ID_BYTES - 1)
-                members = encode_members(self._list_members(notice.team))
-                self._send_notice(
-                    recipients,
-                    replace(notice, notice_id=number.to_bytes(NOTICE_ID_BYTES), members=members),
-                    now_s,
-                )
+            for team in sorted(teams):
+                team_assignments = {key: a for key, a in assignments.items() if a.notice.team == team}
+                self._send_member_list(team_assignments, self._list_members(team), now_s)
 
     def report_newer_assignment(self, notice: Notice, now_s: float) -> None:
         """At a handheld, tell `command` which notice prevails, once for each received `notice`."""
@@ -127,7 +124,7 @@ class TeamService:
             return
         own = get_notice(own_message)
         reports = list_sent_copies(context.store, NoticeKind.TEAM, own.notice_id)
-        if (notice.team, notice.text) != (own.team, own.text) and all(
+        if replace(notice, notice_id=own.notice_id) != own and all(
             report.status is MessageStatus.FAILED
             or get_steady_time_s(report) < get_steady_time_s(received[0])
             for report in reports
@@ -149,19 +146,46 @@ class TeamService:
             raise InputError(f"team member {name} is not a handheld in the roster, or is revoked")
         return member
 
-    def _notify_members(self, team: str, members: list[Member], text: str | None, now_s: float) -> None:
+    def _notify_members(
+        self, team: str, members: list[Member], text: str | None, has_other_members: bool, now_s: float
+    ) -> None:
         assignments = read_assignments(self._context)
-        if text is None:
-            newest = find_newest_assignment(assignments, team)
-            text = newest.notice.text if newest else ""
+        newest = find_newest_assignment(assignments, team)
+        present_text = newest.notice.text if newest else ""
+        text = present_text if text is None else text
         notice = Notice(NoticeKind.TEAM, self._draw_id(), text, team=team, members=encode_members(members))
+        staying = {
+            member.address: assignment
+            for member in members
+            if has_other_members
+            and text == present_text
+            and (assignment := assignments.get(member.address))
+            and assignment.notice.team == team
+        }
         recipients = [
             member.address
             for member in members
             if get_assignment_status(assignments, member) in (None, MessageStatus.FAILED, "outdated")
             or replace(assignments[member.address].notice, notice_id=notice.notice_id) != notice
         ]
-        self._send_notice(recipients, notice, now_s)
+        self._send_notice([address for address in recipients if address not in staying], notice, now_s)
+        self._send_member_list(staying, members, now_s)
+
+    def _send_member_list(
+        self, assignments: Mapping[bytes, Assignment], members: list[Member], now_s: float
+    ) -> None:
+        """Send each address in `assignments` its own notice again, with the list `members`.
+
+        The new id closely follows the old one, so a later change prevails even if this log lacks it.
+        The step depends on the list, so that two coordinators' different lists get different ids.
+        """
+        encoded_members = encode_members(members)
+        id_step = 1 + zlib.crc32(encoded_members) % 256
+        for notice in dict.fromkeys(assignment.notice for assignment in assignments.values()):
+            recipients = [address for address, a in assignments.items() if a.notice == notice]
+            number = min(int.from_bytes(notice.notice_id) + id_step, 256**NOTICE_ID_BYTES - 1)
+            successor = replace(notice, notice_id=number.to_bytes(NOTICE_ID_BYTES), members=encoded_members)
+            self._send_notice(recipients, successor, now_s)
 
     def _notify_departure(self, team: str, members: list[Member], now_s: float) -> None:
         addresses = dict.fromkeys([member.address for member in members] + self._list_failed_departures(team))

@@ -77,10 +77,15 @@ class TimelineRow(NamedTuple):
 
 
 def list_team_recipients(database: Connection, message_id: bytes) -> list[bytes]:
-    """Return the recipients of the team notice of which `message_id` is a sent copy."""
+    """Return the recipients of the team change of which `message_id` is a sent copy.
+
+    A change of members sends the same list in several notices at once.
+    """
     query = (
-        "SELECT DISTINCT recipient FROM outbox WHERE notice_kind = 'team'"
-        " AND notice_id = (SELECT notice_id FROM outbox WHERE message_id = ?)"
+        "SELECT DISTINCT copy.recipient FROM outbox AS sent, outbox AS copy"
+        " WHERE sent.message_id = ? AND copy.notice_kind = 'team' AND (copy.notice_id = sent.notice_id"
+        " OR (copy.team, copy.members) = (sent.team, sent.members)"
+        " AND abs(copy.created_at_s - sent.created_at_s) < 2)"
     )
     return [recipient for (recipient,) in database.execute(query, (message_id,))]
 

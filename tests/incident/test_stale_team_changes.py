@@ -1,0 +1,97 @@
+"""Team changes at a coordinator whose log lacks a peer's last change."""
+
+import pytest
+from support.command import exchange_logs
+from support.messaging import MemberNetwork
+
+from ridgemesh.crypto.roster import Role
+from ridgemesh.incident.assignments import list_teammates, read_assignments
+from ridgemesh.incident.team_changes import TeamService, get_assignment_status
+
+
+class TeamRig(MemberNetwork):
+    """Both coordinators know that Hasty is alpha and bravo. Their logs are exchanged only on request."""
+
+    def __init__(self, night_clock_error_s=0):
+        super().__init__(6, overrides={index: {"role": Role.COORDINATOR} for index in range(2)})
+        self.day, self.night, self.alpha, self.bravo, self.charlie, self.delta = self.endpoints
+        self.night.clock_error_s = night_clock_error_s
+        self.save_team(self.day, "Hasty", [self.alpha, self.bravo], "Sweep")
+        exchange_logs(self.day, self.night)
+
+    def save_team(self, coordinator, name, members=None, text=None):
+        addresses = members and [member.identity.address for member in members]
+        TeamService(coordinator.messenger).save_team(name, addresses, text, self.now_s)
+        self.advance_time(30)
+
+    def disband_team(self, coordinator):
+        TeamService(coordinator.messenger).disband_team("Hasty", self.now_s)
+        self.advance_time(30)
+
+    def get_status(self, coordinator, member):
+        assignments = read_assignments(coordinator.messenger.context)
+        return get_assignment_status(assignments, self.roster.read_record(member.short_address))
+
+
+def get_text(member):
+    assignment = read_assignments(member.messenger.context).get(member.identity.address)
+    return assignment and assignment.notice.text
+
+
+def count_teammates(member):
+    return len(list_teammates(member.messenger.context))
+
+
+@pytest.mark.parametrize("expected_text", ["Stop", None], ids=["assignment", "disbandment"])
+@pytest.mark.parametrize("change", ["move", "removal", "addition", "addition_with_text", "two_additions"])
+def test_change_of_other_members_does_not_undo_a_peer_s_order(change, expected_text):
+    rig = TeamRig()
+    if expected_text:
+        rig.save_team(rig.day, "Hasty", text=expected_text)
+    else:
+        rig.disband_team(rig.day)
+    if change == "move":
+        rig.save_team(rig.night, "Medical", [rig.bravo])
+    elif change == "removal":
+        rig.save_team(rig.night, "Hasty", [rig.alpha])
+    else:
+        members = [rig.alpha, rig.bravo, rig.charlie]
+        rig.save_team(rig.night, "Hasty", members, "Sweep" if change == "addition_with_text" else None)
+        assert get_text(rig.charlie) == "Sweep"
+        if change == "two_additions":
+            rig.save_team(rig.night, "Hasty", [*members, rig.delta])
+    assert get_text(rig.alpha) == expected_text
+    assert rig.get_status(rig.night, rig.alpha) == "outdated"
+    exchange_logs(rig.day, rig.night)
+    for coordinator in rig.day, rig.night:
+        assignment = read_assignments(coordinator.messenger.context).get(rig.alpha.identity.address)
+        assert (assignment and assignment.notice.text) == expected_text
+
+
+def test_successive_changes_of_members_reach_everyone():
+    rig = TeamRig()
+    for members in [rig.alpha, rig.bravo, rig.charlie], [rig.alpha, rig.charlie], [rig.delta, rig.alpha]:
+        rig.save_team(rig.day, "Hasty", members)
+        states = {(get_text(m), count_teammates(m), rig.get_status(rig.day, m)) for m in members}
+        assert states == {("Sweep", len(members) - 1, "delivered")}
+
+
+def test_ignored_list_of_members_is_outdated_and_can_be_repeated():
+    rig = TeamRig(night_clock_error_s=-600)
+    rig.save_team(rig.day, "Hasty", text="Stop")
+    rig.save_team(rig.day, "Hasty", text="Sweep")
+    rig.save_team(rig.night, "Hasty", [rig.alpha, rig.bravo, rig.charlie])
+    assert rig.get_status(rig.night, rig.alpha) == "outdated"
+    rig.save_team(rig.night, "Hasty")
+    assert (count_teammates(rig.alpha), rig.get_status(rig.night, rig.alpha)) == (2, "delivered")
+
+
+def test_ignored_release_is_outdated_and_can_be_repeated():
+    rig = TeamRig(night_clock_error_s=-600)
+    rig.save_team(rig.day, "Hasty", text="Stop")
+    rig.save_team(rig.day, "Hasty", text="Go on")
+    rig.disband_team(rig.night)
+    assert (get_text(rig.alpha), rig.get_status(rig.night, rig.alpha)) == ("Go on", "outdated")
+    rig.disband_team(rig.night)
+    exchange_logs(rig.day, rig.night)
+    assert [read_assignments(node.messenger.context) for node in rig.endpoints] == [{}] * 6
