@@ -11,14 +11,8 @@ from ridgemesh.messaging.model import COMMAND_RECIPIENT, NoticeKind, get_notice
 from ridgemesh.messaging.notices import resend_notice
 from ridgemesh.messaging.store.notices import list_received_copies
 
-KEY_IS_REPLACED = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a superseded report is stored under a lower order key"
-)
 
-
-@pytest.mark.parametrize(
-    "is_superseded", [False, pytest.param(True, marks=KEY_IS_REPLACED, id="superseded_report")]
-)
+@pytest.mark.parametrize("is_superseded", [False, True])
 def test_resent_team_report_is_shown_once_and_a_new_report_again(is_superseded):
     simulation = create_command_district()
     handheld, base = simulation.handhelds[0], simulation.coordinators[0]

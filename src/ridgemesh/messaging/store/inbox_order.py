@@ -176,7 +176,8 @@ def compute_order_columns(store: MessageStore, message: InboxMessage, order: Wri
         stream, key = "fix_order_key", fix_key
     else:
         stream, key = "order_key", _add_epoch(store, sender, "order_key", order.key, is_clock_correct)
-    if isinstance(notice := message.content, Notice) and notice.kind is NoticeKind.TEAM:
+    notice = message.content
+    if isinstance(notice, Notice) and notice.kind is NoticeKind.TEAM and not message.is_to_command:
         # An assignment that has lost to a later version must not read as the one in force.
         query = "SELECT order_key - 1 FROM inbox WHERE notice_kind = 'team' AND notice_id > ? AND +sender = ?"
         key = min([key, *(row[0] for row in store.execute_statement(query, notice.notice_id, sender))])
