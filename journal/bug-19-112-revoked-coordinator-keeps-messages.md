@@ -1,11 +1,23 @@
-# 19.112: a revoked coordinator's messages never reach its peers (open)
+# 19.112: a revoked coordinator's messages never reached its peers
 
 **Found by** the tester of the last recorded history, a model, on real processes: 26 messages in two runs were proven by one coordinator and missing at the others.
 
-**How it shows.** A coordinator proves a message for `command` while it is alone or partitioned, and is revoked before a peer has fetched that entry. The sender shows `delivered`, and only the revoked device has the message.
+**How it showed.** A coordinator proved a message for `command` while it was alone or partitioned, and was revoked before a peer had fetched that entry. The sender showed `delivered`, and only the revoked device had the message.
 
-**Cause.** Coordinators exchange no log entries with a revoked one, and a sender stops once it holds a proof.
+**Cause.** Coordinators exchange no log entries with a revoked one, and a sender stopped once it held a proof.
 
-**Not fixed,** as time ran out; nothing was tried. Fetching from the revoked device would trust it. A sender that learns of the revocation could instead send again what that coordinator proved for `command`.
+**Fix.** A handheld that learns of the revocation queries each message that this coordinator has proven, newest first, and sends again those that `command` lacks (`incident/handover.py`).
+It uses the existing query, status and proof, so coordinators of 0.5.0 answer it. The record and its salt are rebuilt from the outbox row, so the id is the same and every coordinator shows the message once.
+The row, its status and its proof do not change, and the expiry does not apply, because the message was delivered in time. The progress is in `counters`, so the schema is unchanged.
+The end of an SOS is sent before the SOS. A later revocation starts the check again, because the coordinator that answered may have had the only copy.
 
-**Test.** `revoked_before_the_handover` in `tests/incident/test_second_copy.py` is a strict expected failure, in the simulator. Its control without the revocation passes.
+| Rejected | Why |
+| --- | --- |
+| Fetch the revoked device's log | It can forge any entry, and a lost device is off. |
+| Make the messages pending again | `delivered` is final, and they could then fail. |
+| Check the whole history | Months of positions from 600 handhelds would load the radio for weeks. The check stops once `command` has three consecutive messages that were proven over 10 minutes or more. A peer that was in contact for that long has fetched the earlier log. |
+| Stop at the first message that `command` has | A peer that is online for seconds gets the new messages from the gateway, and may not have fetched the old ones. |
+| A query for many ids | It needs a new record at both ends. |
+
+**Test.** `tests/incident/test_handover.py`, and `revoked_before_the_handover` in `tests/incident/test_second_copy.py`.
+On real processes, two handhelds had six texts proven by a coordinator that was then killed and revoked. Its successor ran 0.5.0. It had all six 122 s after the publication, and none after 422 s with handhelds of 0.5.0.

@@ -128,6 +128,10 @@ class Endpoint:
     def list_event_contents(self, kind):
         return [event.message.content for event in self.events if event.kind == kind]
 
+    @property
+    def congestion_level(self):
+        return 0
+
     def get_retry_timeout_s(self, destination):
         return 0
 

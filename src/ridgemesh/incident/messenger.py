@@ -5,14 +5,17 @@ from contextlib import suppress
 from dataclasses import replace
 
 from ridgemesh.core.errors import InputError, StorageError
-from ridgemesh.crypto.roster import Role
+from ridgemesh.core.radio_packet import Packet, PacketKind
+from ridgemesh.crypto.roster import Member, Role
 from ridgemesh.incident.closure_broadcasts import ClosureBroadcaster
+from ridgemesh.incident.handover import HandoverSender
 from ridgemesh.incident.log import IncidentLog
 from ridgemesh.incident.markers import forward_removal
 from ridgemesh.incident.shared_outbox import OutboxArbiter, SharedOutbox
 from ridgemesh.incident.sos_repeats import SosRepeater
 from ridgemesh.incident.team_changes import TeamService
 from ridgemesh.messaging.context import MessagingContext
+from ridgemesh.messaging.delivery.records import FragmentStatusRecord
 from ridgemesh.messaging.messenger import Messenger
 from ridgemesh.messaging.model import Notice, NoticeKind
 
@@ -36,6 +39,7 @@ class IncidentMessenger(Messenger):
             SharedOutbox(context, self.log, self._outbox, self._members, arbiter, now_s) if self.log else None
         )
         self._sos_repeater = SosRepeater(context, self._members, self.broadcasts, self.fanout, now_s)
+        self._handover = HandoverSender(context, self._members, self._sos_repeater.repeat_end, now_s)
         self._closures = (
             ClosureBroadcaster(self, self._members.records.restore_record, now_s)
             if self.log and context.group_keys
@@ -45,13 +49,20 @@ class IncidentMessenger(Messenger):
     def get_timer(self) -> float:
         shared_timer_s = self._shared_outbox.get_timer() if self._shared_outbox else math.inf
         closure_timer_s = self._closures.timer_s if self._closures else math.inf
-        return min(super().get_timer(), self._sos_repeater.timer_s, shared_timer_s, closure_timer_s)
+        sender_timer_s = min(self._sos_repeater.timer_s, self._handover.timer_s)
+        return min(super().get_timer(), sender_timer_s, shared_timer_s, closure_timer_s)
+
+    def receive_member_packet(self, packet: Packet, now_s: float) -> None:
+        super().receive_member_packet(packet, now_s)
+        if packet.kind == PacketKind.PROOF:
+            self._handover.receive_proof(packet, now_s)
 
     def handle_route_change(self, now_s: float) -> None:
         super().handle_route_change(now_s)
         self._sos_repeater.handle_route_change(now_s)
 
     def handle_roster_change(self, now_s: float) -> None:
+        self._handover.handle_roster_change(now_s)
         if self._shared_outbox:
             self._shared_outbox.handle_roster_change(now_s)
             if self.context.roster and self.context.roster.get_last_merge_number():
@@ -72,7 +83,11 @@ class IncidentMessenger(Messenger):
         if self._closures:
             self._closures.handle_timer(now_s)
         self._sos_repeater.handle_timer(now_s)
+        self._handover.handle_timer(now_s)
         super()._handle_delivery_timers(now_s)
+
+    def _handle_fragment_status(self, sender: Member, status: FragmentStatusRecord, now_s: float) -> None:
+        self._handover.receive_status(sender, status, now_s)
 
     def _handle_sent_notice(self, notice: Notice, now_s: float) -> None:
         self.alert_notice_count += notice.kind in _ALERT_KINDS

@@ -146,6 +146,11 @@ class SosRepeater:
         recipients = {ack.sender for ack in list_received_copies(self._store, NoticeKind.SOS_ACK, notice_id)}
         recipients -= {copy.recipient for copy in copies if copy.status is MessageStatus.PENDING}
         for recipient in sorted(recipients):
+            self.repeat_end(notice_id, recipient, now_s)
+
+    def repeat_end(self, notice_id: bytes, recipient: bytes, now_s: float) -> None:
+        """Send `recipient` one unproven copy of the end of this node's SOS, if that has ended."""
+        if end := self._find_end(notice_id):
             for packet in self._members.create_repetition(recipient, self._create_end_record(end), 0):
                 self._context.offer_packet(packet, now_s)
 

@@ -314,6 +314,7 @@ class Messenger:
             if record.id_prefix.startswith(PRESENCE_PREFIX):
                 self._outbox.end_backoff(sender.address, now_s)
             self._members.receive_fragment_status(sender, record, now_s)
+            self._handle_fragment_status(sender, record, now_s)
         elif isinstance(record, OrderStatusRecord):
             self._members.receive_order_status(sender, record, now_s)
 
@@ -334,6 +335,9 @@ class Messenger:
 
     def _handle_received_notice(self, notice: Notice, now_s: float) -> None:
         """Called for each received notice, even a duplicate. A subclass may override it."""
+
+    def _handle_fragment_status(self, sender: Member, status: FragmentStatusRecord, now_s: float) -> None:
+        """Called for each authenticated `status`. A subclass may override it."""
 
     def _is_own_marker(self, recipient: bytes, content: Content) -> bool:
         """A coordinator's marker for `command`, or its removal, is delivered once it is in its own log."""

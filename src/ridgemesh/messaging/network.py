@@ -17,6 +17,10 @@ class PacketNetwork(Protocol):
     @property
     def has_uplink(self) -> bool: ...
 
+    @property
+    def congestion_level(self) -> float:
+        """0 on an idle channel. Each step doubles the backoff."""
+
     def can_reach(self, destination: int, now_s: float) -> bool: ...
 
     def send_packet(self, packet: Packet, now_s: float) -> bool:

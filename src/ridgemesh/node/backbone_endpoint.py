@@ -110,6 +110,10 @@ class BackboneEndpointNode(EndpointNode):
             "messages": self.messenger.get_status(now_s),
         }
 
+    @property
+    def congestion_level(self) -> float:
+        return 0.0
+
     def get_retry_timeout_s(self, destination: int) -> float:
         return 0.0
 

@@ -54,6 +54,7 @@ class HandheldNode(RadioNode, EndpointNode):
 
     def handle_membership_change(self, now_s: float) -> None:
         super().handle_membership_change(now_s)
+        self.messenger.handle_roster_change(now_s)
         for packet, received_s in list(self._unlisted_packets):
             if packet.source <= len(self._roster):
                 self._unlisted_packets.remove((packet, received_s))

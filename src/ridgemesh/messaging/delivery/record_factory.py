@@ -22,6 +22,7 @@ from ridgemesh.messaging.model import (
     NoticeKind,
     OutboxMessage,
     get_notice,
+    is_position_report,
 )
 from ridgemesh.messaging.store.inbox_order import PROMPT_AGE_S_MAX
 from ridgemesh.messaging.store.messages import DAMAGED_DETAILS_PREFIX, DAMAGED_TEXT_PREFIX
@@ -89,8 +90,11 @@ class RecordFactory:
         )
 
     def restore_record(self, message: OutboxMessage) -> MessageRecord:
-        """Return the record with which the text or notice `message` was written."""
+        """Return the record with which `message` was written."""
         record = _create_stored_record(message)
+        if is_position_report(message):
+            return record if message.fix_order_key is None else _set_order_key(record, message.fix_order_key)
+        record = record._replace(is_point=isinstance(message.content, Location))
         if message.fix_order_key != record.get_fix_order_key():
             record = record._replace(fix_order_key=message.fix_order_key)
         return record if message.order_key is None else _set_order_key(record, message.order_key)

@@ -1,0 +1,181 @@
+"""What only a revoked coordinator has proven reaches the others, from its senders."""
+
+from random import Random
+
+import pytest
+from support.command import create_command_district, raise_alert, set_disk_failing, submit_message
+from support.membership import ignore_revocation, revoke_node
+from support.simulation import call_node
+
+from ridgemesh.core.payloads import COMMAND_ADDRESS
+from ridgemesh.incident.archive import remove_positions
+from ridgemesh.incident.sos import SosService
+from ridgemesh.messaging.model import COMMAND_RECIPIENT, Location, Marker, MarkerKind
+from ridgemesh.messaging.store.incidents import Incident
+
+
+class HandoverRig:
+    def __init__(self, coordinator_count=2):
+        self.simulation = create_command_district(coordinator_count, handheld_count=1)
+        self.day, self.night = self.simulation.coordinators[:2]
+        (self.handheld,) = self.simulation.handhelds
+
+    def deliver_message(self, content, **options):
+        message_id = submit_message(self.handheld, COMMAND_RECIPIENT, content, **options)
+        self.simulation.wait_until(lambda: self.handheld.get_status(message_id) == "delivered", 300)
+        return message_id
+
+    def replace_coordinator(self, revoked, successor):
+        self.simulation.crash_node(revoked)
+        self.simulation.restart_node(successor)
+        self.simulation.advance_time(60)
+        revoke_node(self.simulation, revoked, publisher=successor)
+
+    def hand_over(self):
+        """Let `night` fetch what `day` has proven alone, and stop it again."""
+        self.simulation.restart_node(self.night)
+        self.simulation.advance_time(60)
+        self.simulation.crash_node(self.night)
+
+    def count_packets(self, duration_s):
+        """Return how many packets the handheld sends to `command` in the next `duration_s`."""
+        radio, destinations = self.handheld.node.radio, []
+        send_packet = radio.send_packet
+        radio.send_packet = lambda p, now_s: destinations.append(p.destination) or send_packet(p, now_s)
+        self.simulation.advance_time(duration_s)
+        del radio.send_packet
+        return destinations.count(COMMAND_ADDRESS)
+
+
+@pytest.fixture
+def rig():
+    rig = HandoverRig()
+    rig.simulation.crash_node(rig.night)
+    return rig
+
+
+def read_inbox(node):
+    messages = node.store.list_inbox()
+    return sorted(
+        (m.message_id, repr(m.content), m.created_at_s, m.is_emergency, m.is_point) for m in messages
+    )
+
+
+def test_each_kind_of_message_arrives_under_its_id_after_its_expiry(rig):
+    point = Location(46.5, 7.5)
+    for content, options in (
+        ("Glove found", {"expiry_s": 60}),
+        (Random(1).randbytes(500).hex(), {}),
+        ("Rockfall", {"is_emergency": True}),
+        (point, {}),
+        (Location(46.6, 7.5, accuracy_m=500), {"fix_time_s": 1_700_000_000}),
+        (point, {"is_point": True}),
+        (Marker(MarkerKind.CLUE, point, "Boot print"), {}),
+    ):
+        rig.deliver_message(content, **options)
+    expected_inbox, outbox = read_inbox(rig.day), rig.handheld.store.list_outbox()
+    rig.replace_coordinator(rig.day, rig.night)
+    rig.simulation.advance_time(900)
+    assert read_inbox(rig.night) == expected_inbox
+    assert rig.handheld.store.list_outbox() == outbox
+    rig.simulation.crash_node(rig.handheld)
+    rig.simulation.restart_node(rig.handheld)
+    assert rig.count_packets(300) == 0
+
+
+def test_restarts_of_the_sender_skip_no_message(rig):
+    for index in range(5):
+        rig.deliver_message(f"Segment {index} clear")
+        rig.simulation.advance_time(400)
+    rig.replace_coordinator(rig.day, rig.night)
+    for count in range(1, 6):
+        rig.simulation.wait_until(lambda count=count: len(read_inbox(rig.night)) == count, 600)
+        rig.simulation.crash_node(rig.handheld)
+        rig.simulation.restart_node(rig.handheld)
+    assert rig.night.list_inbox_contents() == [f"Segment {index} clear" for index in reversed(range(5))]
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("is_archived", [False, True])
+def test_history_that_a_peer_has_fetched_costs_few_packets(rig, is_archived):
+    for index in range(12):
+        rig.deliver_message(Location(46 + index / 100, 7.5))
+        rig.simulation.advance_time(310)
+    rig.hand_over()
+    rig.deliver_message(Location(47, 7.5))
+    rig.replace_coordinator(rig.day, rig.night)
+    if is_archived:
+        incident = Incident(b"", "Search", 0, b"", 2e9, b"", None)
+        assert remove_positions(rig.night.host.database, incident, 2e9) == 11
+    assert rig.count_packets(900) <= (13 if is_archived else 6)
+    assert len(read_inbox(rig.night)) == (2 if is_archived else 13)
+
+
+def test_brief_overlap_does_not_hide_the_earlier_messages(rig):
+    rig.deliver_message("Glove found")
+    rig.simulation.restart_node(rig.night)
+    rig.night.node.replica.receive_datagram = lambda *arguments: None
+    rig.night.node._transport._is_catching_up = lambda: True
+    rig.simulation.advance_time(10)
+    for index in range(4):
+        rig.deliver_message(f"Segment {index} clear")
+    assert len(read_inbox(rig.night)) == 4
+    rig.simulation.crash_node(rig.night)
+    rig.replace_coordinator(rig.day, rig.night)
+    rig.simulation.advance_time(600)
+    assert len(read_inbox(rig.night)) == 5
+
+
+def test_message_survives_the_revocation_of_the_successor_too():
+    rig = HandoverRig(coordinator_count=3)
+    spare = rig.simulation.coordinators[2]
+    for node in rig.night, spare:
+        rig.simulation.crash_node(node)
+    rig.deliver_message("Glove found")
+    for revoked, successor in (rig.day, rig.night), (rig.night, spare):
+        rig.replace_coordinator(revoked, successor)
+        rig.simulation.advance_time(500)
+        assert successor.list_inbox_contents() == ["Glove found"]
+
+
+@pytest.mark.parametrize("state", ["cancelled", "closed"])
+def test_sos_that_has_ended_arrives_as_ended(rig, state):
+    notice_id = raise_alert(rig.simulation, rig.handheld)
+    if state == "closed":
+        call_node(rig.day, SosService(rig.day.node.messenger).close_alert, notice_id)
+    else:
+        call_node(rig.handheld, SosService(rig.handheld.node.messenger).cancel_alert, notice_id)
+    rig.simulation.advance_time(60)
+    rig.simulation.crash_node(rig.simulation.gateways[0], disk="wipe")
+    rig.replace_coordinator(rig.day, rig.night)
+    rig.simulation.restart_node(rig.simulation.gateways[0])
+    service, states = SosService(rig.night.node.messenger), set()
+    for _ in range(600):
+        rig.simulation.advance_time(1)
+        states |= {alert.state for alert in service.list_alerts()}
+    assert states == {state}
+
+
+def test_full_disks_only_delay_the_message(rig):
+    rig.deliver_message("Glove found")
+    rig.replace_coordinator(rig.day, rig.night)
+    for node in rig.night, rig.handheld:
+        set_disk_failing(node)
+    assert 0 < rig.count_packets(1200) < 20
+    set_disk_failing(rig.night, False)
+    rig.simulation.wait_until(lambda: rig.night.list_inbox_contents() == ["Glove found"], 3600)
+    rig.simulation.advance_time(900)
+    assert rig.count_packets(900) == 0
+
+
+def test_revoked_coordinator_cannot_answer_for_its_peer(rig):
+    rig.deliver_message("Glove found")
+    rig.replace_coordinator(rig.day, rig.night)
+    rig.simulation.wait_until(lambda: rig.handheld.host.membership.roster.is_revoked(rig.day.address), 600)
+    rig.simulation.crash_node(rig.night)
+    rig.simulation.restart_node(rig.day)
+    for _ in range(30):
+        ignore_revocation(rig.day)
+        rig.simulation.advance_time(10)
+    rig.simulation.restart_node(rig.night)
+    rig.simulation.wait_until(lambda: rig.night.list_inbox_contents() == ["Glove found"], 900)
