@@ -3,6 +3,7 @@
 - **Found by** a model, in the simulator, when it checked the fix of bug 6.3.
 - **Symptom.** With its uplink reset every 5 or 16 s, a lone coordinator gave no proof in 15 minutes. 0.4.0 did the same on a slow uplink that was reset every 12 s.
 - **Cause.** The wait for an unheard peer ended after 64 s, but the next registration started another, and the gap could be empty. The older wait of seven registration times had no limit.
-- **Fix.** Registrations that follow each other within 64 s form a series. After its first 64 s, they start neither wait.
-- **Test.** `test_lone_coordinator_whose_uplink_is_reset_at_intervals_proves_a_message` in `tests/incident/test_second_copy.py`.
-- **Cost.** This leaves a remainder of bug 6.3. During such a series, a slow peer that has not been heard counts as absent (`test_coordinator_with_an_unstable_uplink_waits_for_a_slow_peer_that_it_has_not_heard`). It looks the same as one that is off, so the only alternative is to delay every proof of a lone coordinator for as long as the uplink is unstable.
+- **First fix.** In 0.5.0, registrations within 64 s of each other formed a series, and started no wait after its first 64 s. A slow peer that had not been heard then counted as absent, so an entry was confirmed after 3 s with one copy.
+- **Fix.** The timeout belongs to each entry instead of the series. Every registration starts the wait, and an entry leaves it 64 s after it first had an uplink, unless a peer has been heard. Its proof is then sent even during a join, which would have discarded it as obsolete.
+- **Test.** The tests with `unstable_uplink` or `reset_at_intervals` in `tests/incident/test_second_copy.py`, simulated.
+- **Cost.** If the roster has several coordinators, only one runs, and its uplink reconnects more often than every 32 s, each proof and response waits 64 s. A proof that then meets an outage waits once more (bug 20.81). Messages and an SOS are shown meanwhile, and orders and acknowledgements are sent.

@@ -284,7 +284,9 @@ def reset_uplink(node):
     node.host.schedule_timer()
 
 
-@pytest.mark.parametrize(("latency_s", "interval_s"), [(0.08, 5), (0.08, 16), (0.5, 12), (0.5, 16)])
+@pytest.mark.parametrize(
+    ("latency_s", "interval_s"), [(0.08, 2), (0.08, 5), (0.08, 16), (0.5, 12), (0.5, 16)]
+)
 def test_lone_coordinator_whose_uplink_is_reset_at_intervals_proves_a_message(latency_s, interval_s):
     simulation = create_command_district(latency_s=latency_s)
     (base, peer), handheld = simulation.coordinators, simulation.handhelds[0]
@@ -297,7 +299,6 @@ def test_lone_coordinator_whose_uplink_is_reset_at_intervals_proves_a_message(la
     assert handheld.get_status(message_id) == "delivered"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an unstable uplink must not hold every proof")
 def test_coordinator_with_an_unstable_uplink_waits_for_a_slow_peer_that_it_has_not_heard():
     simulation = create_command_district()
     (base, peer), handheld = simulation.coordinators, simulation.handhelds[0]
@@ -317,6 +318,101 @@ def test_coordinator_with_an_unstable_uplink_waits_for_a_slow_peer_that_it_has_n
     order_id = submit_message(base, handheld.address, "Return")
     simulation.wait_until(lambda: not base.node.replica.commits.list_pending_keys())
     assert peer.store.has_outbox_message(order_id)
+
+
+def disconnect_uplink(simulation, node, duration_s):
+    """The node notices the outage only after it has given up on its peers."""
+    node.host.close_connection()
+    with patch.object(node.host, "open_connection"):
+        simulation.advance_time(duration_s)
+
+
+def wait_for_uplink_state(simulation, node, state):
+    simulation.wait_until(lambda: node.get_node_status()["uplink"]["state"] == state)
+
+
+@pytest.mark.parametrize("is_started_offline", [False, True])
+def test_order_during_the_registration_after_an_outage_waits_for_the_online_peer(is_started_offline):
+    simulation = create_command_district(latency_s=1)
+    (base, peer), handheld = simulation.coordinators, simulation.handhelds[0]
+    if is_started_offline:
+        simulation.crash_node(base)
+        simulation.restart_node(base)
+        simulation.wait_until(lambda: base.node)
+    submit_message(base, handheld.address, "Report")
+    disconnect_uplink(simulation, base, 40)
+    wait_for_uplink_state(simulation, base, "registering")
+    order_id = submit_message(base, handheld.address, "Return")
+    assert post_order(base.node.replica.commits, partial(simulation.advance_time, 1)) == 200
+    assert peer.store.has_outbox_message(order_id)
+
+
+def test_order_is_confirmed_while_the_hub_accepts_connections_and_does_not_answer():
+    simulation = create_command_district()
+    base = simulation.coordinators[0]
+    base.host.send_bytes = Mock()
+    for _ in range(4):
+        wait_for_uplink_state(simulation, base, "registering")
+        submit_message(base, simulation.handhelds[0].address, "Return")
+        simulation.wait_until(lambda: not base.node.replica.commits.list_pending_keys(), 20)
+
+
+@pytest.mark.parametrize(
+    ("outage_count", "text"),
+    [
+        (1, "Glove found"),
+        (1, LONG_TEXT),
+        pytest.param(
+            2,
+            "Glove found",
+            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a proof's wait is bounded"),
+        ),
+    ],
+    ids=["short", "fragmented", "proof_after_two_outages"],
+)
+def test_proof_that_an_outage_has_delayed_waits_for_the_online_peer(outage_count, text):
+    simulation = create_command_district(startup_s=0)
+    (base, peer), handheld = simulation.coordinators, simulation.handhelds[0]
+    simulation.wait_until(lambda: peer.node)
+    delay_log_messages(simulation, peer, 4)
+    simulation.advance_time(120)
+    replica, track_entries = base.node.replica, base.node.replica.commits.track_entries
+
+    def lose_connection(now_s):
+        if keys := track_entries(now_s):
+            replica.commits.track_entries = track_entries
+            base.host.close_connection()
+        return keys
+
+    replica.commits.track_entries = lose_connection
+    message_id = submit_message(handheld, COMMAND_RECIPIENT, text)
+    simulation.wait_until(lambda: replica.commits.track_entries is not lose_connection)
+    disconnect_uplink(simulation, base, 30)
+    if outage_count == 2:
+        with patch.object(peer.node.replica, "receive_datagram"):
+            wait_for_uplink_state(simulation, base, "ready")
+            disconnect_uplink(simulation, base, 40)
+    simulation.wait_until(lambda: handheld.get_status(message_id) == "delivered")
+    assert peer.list_inbox_contents() == [text]
+
+
+@pytest.mark.parametrize(("uptime_s", "outage_s"), [(1, 0), (4, 0), (30, 0), (1, 10), (10, 40), (20, 200)])
+def test_lone_coordinator_with_an_unstable_uplink_proves_an_sos_in_bounded_time(uptime_s, outage_s):
+    simulation = create_command_district()
+    (base, peer), handheld = simulation.coordinators, simulation.handhelds[0]
+    simulation.crash_node(peer)
+    reset_uplink(base)
+    wait_for_uplink_state(simulation, base, "ready")
+    message = call_node(handheld, SosService(handheld.node.messenger).send_alert, None).message
+    simulation.wait_until(base.list_inbox_contents, 20)
+    deadline_s = simulation.scheduler.now_s + 2 * (64 + outage_s) + 15
+    while handheld.get_status(message.message_id) != "delivered":
+        assert simulation.scheduler.now_s < deadline_s
+        with patch.object(base.host, "open_connection"):
+            reset_uplink(base)
+            simulation.advance_time(outage_s)
+        wait_for_uplink_state(simulation, base, "ready")
+        simulation.advance_time(uptime_s)
 
 
 @pytest.mark.parametrize(

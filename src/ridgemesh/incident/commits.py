@@ -25,12 +25,16 @@ _FETCH_ATTEMPT_COUNT = 3
 _FRAGMENT_COUNT_MAX = 32  # Of one entry. An attempt starts no further entry after this many.
 # A request can queue behind the entries on a slow uplink, for this long for each, up to the limit.
 _TRANSFER_TIME_S, _TRANSFER_TIME_S_MAX = 0.3, 12.0
+# Each registration at the hub renews the wait for unheard peers. An entry leaves that wait this long after
+# it first had an uplink, and after twice as long in any case.
+_DISCOVERY_TIMEOUT_S = 64.0
 
 
 @dataclass(slots=True)
 class _PendingEntry:
     due_s: float
     added_at_s: float
+    discovery_deadline_s: float
     attempt_count: int = 0
     unanswered_count: int = 0
 
@@ -67,9 +71,20 @@ class CommitTracker:
         """Take and return the keys for which the log has requested a replica since the last call."""
         keys, self._log.unreplicated_keys = self._log.unreplicated_keys, []
         if keys and self._has_peer():
-            self._pending = {key: _PendingEntry(now_s, now_s) for key in keys} | self._pending
+            deadline_s = now_s + 2 * _DISCOVERY_TIMEOUT_S
+            self._pending = {key: _PendingEntry(now_s, now_s, deadline_s) for key in keys} | self._pending
             self.timer_s = now_s
         return keys
+
+    def track_again(self, key: bytes, now_s: float) -> None:
+        """Start another wait for `key`, because the last one may have ended for lack of an uplink."""
+        self._log.unreplicated_keys.append(key)
+        self.track_entries(now_s)
+
+    def start_discovery_timeouts(self, now_s: float) -> None:
+        """Call this while the uplink is ready."""
+        for entry in self._pending.values():
+            entry.discovery_deadline_s = min(entry.discovery_deadline_s, now_s + _DISCOVERY_TIMEOUT_S)
 
     def list_pending_keys(self) -> list[bytes]:
         return [*self._pending, *self._log.unreplicated_keys] if self._has_peer() else []
@@ -130,7 +145,8 @@ class CommitTracker:
         with suppress(StorageError):
             bodies = self._log.find_bodies(list(due))  # It lacks an entry whose transaction failed.
         for key, entry in due.items():
-            if key not in bodies or entry.attempt_count == _ATTEMPT_COUNT_MAX:
+            is_alone = not self.online_peers and now_s >= entry.discovery_deadline_s
+            if key not in bodies or entry.attempt_count == _ATTEMPT_COUNT_MAX or is_alone:
                 del self._pending[key]
                 bodies.pop(key, None)
         repeated = {key: bodies.pop(key) for key in list(bodies) if due[key].attempt_count}

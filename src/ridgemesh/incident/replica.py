@@ -88,6 +88,7 @@ class Replica:
         messenger: IncidentMessenger,
         send_datagram: Callable[[int, bytes, float], None],
         is_uplink_congested: Callable[[], bool],
+        is_uplink_registering: Callable[[], bool],
         now_s: float,
     ) -> None:
         context = messenger.context
@@ -99,6 +100,7 @@ class Replica:
         self._log = messenger.log
         self._shared_outbox = messenger.get_shared_outbox()
         self._send_datagram = send_datagram
+        self._is_uplink_registering = is_uplink_registering
         self._server = BatchServer(self._log, self._send_message, is_uplink_congested)
         self._fetcher = BatchFetcher(self._log, self._send_message, self.merge_entries)
         self.commits = CommitTracker(self._log, self._send_message, self._list_peers, self._is_awaiting_peers)
@@ -205,6 +207,7 @@ class Replica:
             timeout_s = max(timeout_s, _PEER_ROUND_TRIP_COUNT * (self._stored_round_trip_s + 0.5))
         self._slow_reply_deadline_s = now_s + min(timeout_s, _SLOW_REPLY_TIMEOUT_S_MAX)
         self._request_replies(now_s)
+        self.commits.start_discovery_timeouts(now_s)
 
     def _request_replies(self, now_s: float) -> None:
         self._start_join(REPLY_TIMEOUT_S + min(self._fetcher.round_trips_s.values(), default=0), now_s)
@@ -270,7 +273,10 @@ class Replica:
         if self._log.unreplicated_keys and self._log.submitted_bytes != self._submitted_bytes:
             # The claim states the clock by which the new messages expire, so it must precede them.
             self.acquire_lease(get_outbox_lease_id(self._context.short_address), now_s)
+        is_commit_due = now_s >= self.commits.timer_s or self._log.unreplicated_keys
         self.commits.handle_timer(now_s)
+        if is_commit_due and self._context.network.has_uplink:
+            self.commits.start_discovery_timeouts(now_s)
         if self._context.network.has_uplink and self._heard_at_s == -math.inf:
             self._save_round_trip(now_s)
         with self._errors:
@@ -332,11 +338,13 @@ class Replica:
 
         No earlier measurement shortens the wait, because a peer may have started or become slow since.
         """
-        is_first_reply_due = self._active_at_s >= self._first_reply_deadline_s
+        is_first_reply_due = self._active_at_s >= self._ready_at_s + _FIRST_REPLY_TIME_S_MAX
         if not (is_first_reply_due or self._heard_peers.issuperset(self._list_peers())):
             return True
-        is_unstable = self._ready_at_s > self._first_reply_limit_s  # Each registration would renew the wait.
-        is_early = self._active_at_s < self._slow_reply_deadline_s and not is_unstable
+        is_early = self._active_at_s < self._slow_reply_deadline_s or (
+            self._is_uplink_registering()
+            and self._active_at_s < self._connected_at_s + _SLOW_REPLY_TIMEOUT_S_MAX
+        )
         return bool(self._awaited_peers or (is_early and self._list_peers()))
 
     def _is_reply_expected(self, now_s: float) -> bool:

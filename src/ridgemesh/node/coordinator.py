@@ -61,7 +61,11 @@ class CoordinatorNode(BackboneEndpointNode):
             now_s=now_s,
         )
         self.replica = Replica(
-            self.messenger, self._send_incident_message, context.uplink.is_congested, now_s
+            self.messenger,
+            self._send_incident_message,
+            context.uplink.is_congested,
+            lambda: self._session.is_connected and not self._session.is_ready,
+            now_s,
         )
         self._alert_backup = AlertBackup(self.messenger, self.replica, self._send_alert_copy, now_s)
         self._transport = MemberTransport(
@@ -72,6 +76,7 @@ class CoordinatorNode(BackboneEndpointNode):
             lambda: self.replica.is_joining,
             self.replica.commits,
             lambda: self.messenger.store.failure_count,
+            lambda: self._session.is_ready,
         )
         self._attachment_query_due_s = now_s
         self._mesh_query_due_s = math.inf
@@ -181,6 +186,7 @@ class CoordinatorNode(BackboneEndpointNode):
             self._transport.query_missed_attachments(outage_start_s, now_s)
         self._online_at_s = now_s
         self.replica.handle_uplink_ready(now_s)
+        self._transport.recall_replies(now_s)
         self._alert_backup.handle_uplink_ready(now_s)
 
     def _acquire_outbox_lease(self, author: bytes, clocks_s: Mapping[float, float], now_s: float) -> bool:

@@ -3,6 +3,7 @@
 import math
 from collections import OrderedDict, deque
 from collections.abc import Callable, Set
+from dataclasses import dataclass
 from random import Random
 
 from ridgemesh.backbone.member_channel import MemberChannel, Message, MessageType
@@ -32,8 +33,14 @@ _HELD_REPLY_COUNT_MAX = 256
 _CROSSING_TIME_S = 2.0  # A younger message has crossed the batch, and is in that gateway's radio queue.
 _RECENT_MESSAGE_COUNT_MAX = 1024
 _DELIVERY_ID_COUNT_MAX = 4096
+_RECALLED_KEY_COUNT_MAX = 4096
 _ANSWER_TIMEOUT_S = 30.0  # Of a query for attachments, on the slowest supported uplink.
 _ANSWERED_AGE_S_MIN = 2 * RECENT_OBSERVATION_S  # An answer states no lower age.
+
+
+@dataclass(slots=True)
+class _CommandReply(PendingDelivery):
+    keys: list[bytes]  # Of the log entries that it confirms.
 
 
 class MemberTransport:
@@ -52,8 +59,10 @@ class MemberTransport:
         is_catching_up: Callable[[], bool] = lambda: False,
         commits: CommitTracker | None = None,
         count_storage_failures: Callable[[], int] = lambda: 0,
+        has_uplink: Callable[[], bool] = lambda: True,
     ) -> None:
-        self.dispatcher = Dispatcher(channel, CoordinatorDeliveryState(), random)
+        self._delivery_state = CoordinatorDeliveryState()
+        self.dispatcher = Dispatcher(channel, self._delivery_state, random)
         self._channel = channel
         self._random = random
         self._receive_packet = receive_packet
@@ -61,8 +70,10 @@ class MemberTransport:
         self._is_catching_up = is_catching_up
         self._commits = commits
         self._count_storage_failures = count_storage_failures
-        self._unreplicated_replies: list[tuple[list[bytes], PendingDelivery]] = []  # With their log keys.
-        self._held_replies: deque[PendingDelivery] = deque(maxlen=_HELD_REPLY_COUNT_MAX)
+        self._has_uplink = has_uplink
+        self._unreplicated_replies: list[_CommandReply] = []
+        self._held_replies: deque[_CommandReply] = deque(maxlen=_HELD_REPLY_COUNT_MAX)
+        self._recalled_keys: OrderedDict[bytes, None] = OrderedDict()
         self._delivery_ids: OrderedDict[tuple[int, int], None] = OrderedDict()  # With their origins.
         self._recent_messages: deque[tuple[float, Packet]] = deque(maxlen=_RECENT_MESSAGE_COUNT_MAX)
         self._command_delivery: Delivery | None = None  # While `receive_packet` handles one.
@@ -90,21 +101,48 @@ class MemberTransport:
             return
         due_s = now_s + self._random.uniform(0, _COMMAND_REPLY_DELAY_MAX_S)
         delivery_id = request.delivery_id ^ packet.kind  # A fragment status must not displace a proof.
-        reply = PendingDelivery(due_s, delivery_id, 0, DeliveryFlag.ALTERNATIVE, packet)
+        keys = self._commits.track_entries(now_s) if self._commits else []
         self._unreplicated_replies.append(
-            (self._commits.track_entries(now_s) if self._commits else [], reply)
+            _CommandReply(due_s, delivery_id, 0, DeliveryFlag.ALTERNATIVE, packet, keys)
         )
         self.release_replies(now_s)
 
+    def recall_replies(self, now_s: float) -> None:
+        """After a registration, hold the replies that no gateway has accepted: an outage hides the peers.
+
+        Each log entry waits again only once, so that an unstable uplink cannot hold its proof for ever.
+        """
+        if (commits := self._commits) is None:
+            return
+        waiting = [*self._unreplicated_replies, *self._held_replies]
+        self._held_replies.clear()
+        for reply in self._delivery_state.load_deliveries():
+            if isinstance(reply, _CommandReply) and any(key not in self._recalled_keys for key in reply.keys):
+                self.dispatcher.cancel_packet(reply.packet)
+                reply.due_s, reply.attempt_count = now_s, 0
+                waiting.append(reply)
+        for key in [key for reply in waiting for key in reply.keys]:
+            if key not in self._recalled_keys and not commits.is_any_pending([key]):
+                insert_bounded(self._recalled_keys, key, None, _RECALLED_KEY_COUNT_MAX)
+                commits.track_again(key, now_s)
+        self._unreplicated_replies = waiting
+        self.release_replies(now_s)
+
     def release_replies(self, now_s: float) -> None:
+        if not self._has_uplink():  # The dispatcher would exhaust its attempts.
+            return
         replies, self._unreplicated_replies = self._unreplicated_replies, []
-        for keys, reply in replies:
-            if self._commits and self._commits.is_any_pending(keys):
-                self._unreplicated_replies.append((keys, reply))
+        for reply in replies:
+            if self._commits and self._commits.is_any_pending(reply.keys):
+                self._unreplicated_replies.append(reply)
                 continue
-            if not self._is_catching_up():  # The wait for a slow peer does not make a reply obsolete.
+            is_alone = reply.keys and self._commits and not self._commits.online_peers
+            if is_alone or not self._is_catching_up():  # The wait for a peer does not make a reply obsolete.
                 reply.due_s = max(reply.due_s, now_s)
-            self._held_replies.append(reply)
+            if is_alone:  # No peer replies instead, and each registration would prolong the join.
+                self.dispatcher.schedule_delivery(reply)
+            else:
+                self._held_replies.append(reply)
         while self._held_replies and not self._is_catching_up():
             reply = self._held_replies.popleft()
             if now_s - reply.due_s <= _HELD_REPLY_AGE_S_MAX or reply.packet.is_emergency:
