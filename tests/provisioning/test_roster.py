@@ -25,7 +25,7 @@ from ridgemesh.crypto.roster_changes import (
     sign_roster,
     undo_changes,
 )
-from ridgemesh.provisioning.merge import find_abandonment, is_ancestor, merge_rosters
+from ridgemesh.provisioning.merge import find_abandonment, find_common_roster, is_ancestor, merge_rosters
 from ridgemesh.testbed.sim.authority import sign_changes
 
 AUTHORITY = generate_identity(Random(1))
@@ -120,6 +120,18 @@ def test_every_roster_of_three_random_histories_reaches_their_merge(seed):
     for roster in rosters:
         assert_roster_reaches(roster, merged)
         assert bytes(merge_rosters(AUTHORITY, merged, roster).roster) == bytes(merged)
+
+
+def test_merge_with_part_of_a_nested_merge_is_reachable_from_both():
+    base = create_roster(6)
+    shared = extend_roster(base, encode_revocation(1))
+    inner, sibling = (extend_roster(shared, encode_revocation(index)) for index in (2, 3))
+    outer = extend_roster(base, encode_revocation(4))
+    merged = merge_rosters(AUTHORITY, merge_rosters(AUTHORITY, inner, sibling).roster, outer).roster
+    while outer.number < merged.number:  # A node applies one update at a time.
+        outer.replace_data(apply_update(outer, get_update(merged, outer.number + 1)))
+        result = merge_rosters(AUTHORITY, inner, outer).roster
+        assert all(find_common_roster(roster, result) for roster in (inner, shared, outer))
 
 
 def test_revocation_that_the_merge_has_not_seen_is_not_undone():

@@ -47,8 +47,8 @@ def find_common_roster(roster: Roster, merged: Roster) -> Roster | None:
 
 
 def is_included(roster: Roster, later: Roster) -> bool:
-    """Return whether `later` has every change of `roster`."""
-    return is_ancestor(roster, later) or find_abandonment(roster, later) is not None
+    """Return whether `later` has every change of `roster`, and a node with `roster` can reach it."""
+    return find_common_roster(roster, later) is not None
 
 
 def merge_rosters(authority: Identity, own: Roster, other: Roster) -> MergeResult:
