@@ -1,12 +1,15 @@
-# 19.113: a resent SOS keeps two reception times (open)
+# 19.113: a resent SOS kept two reception times
 
-**Found by** the tester of the last recorded history, a model, once on real processes. The simulator repeats it.
+**Found by** the tester of the last recorded history, a model, once on real processes. The simulator repeats it, also with a text.
 
-**How it shows.** One coordinator saves an SOS, which fails at its sender. Another first saves the resend, which has another message id. With equal logs each shows one row, with its own reception time.
+**How it showed.** One coordinator saves an SOS, which fails at its sender. Another first saves the resend, which has another message id. With equal logs each showed one row, with its own reception time.
 In the tester's run the times were 33 s apart and an incident closed between them, so one timeline lacked the SOS. Every inbox had it.
 
-**Cause,** by reading. The inbox merges the copies of an SOS, but `IncidentLog._compare_receptions` compares only the times of one message id.
+**Cause.** The inbox merges the copies of a message, but `IncidentLog` compared only the times of one message id.
 
-**Not fixed,** as time ran out; nothing was tried.
+**Fix.** The time of each merged copy, and each reception entry for its id, now applies to the one row. The time nearest to the writing prevails, as before.
+A coordinator that already has the row logs a resend with that row's time. Otherwise a sender with a fast clock would move the reception to its resend, even with one coordinator.
 
-**Test.** `different_copies_of_an_sos` in `tests/incident/test_shared_views.py` is a strict expected failure.
+**Cost.** One contact entry for each such resend, because its entry no longer shows when the sender was heard.
+
+**Test.** `different_copies_of_an_sos` and `test_coordinators_agree_on_the_time_of_a_resent_message` in `tests/incident/test_shared_views.py`, simulated.

@@ -304,7 +304,7 @@ def test_entry_that_cannot_be_applied_is_counted_and_blocks_no_other(fault):
 
     assert second.list_inbox_contents() == ["private", "Glove found"]
     status = second.get_node_status()["incident_log"]
-    assert (status["state"], status["entry_count"], status["rejected_entry_count"]) == ("current", 2, 1)
+    assert (status["state"], status["entry_count"], status["rejected_entry_count"]) == ("current", 3, 1)
 
 
 def test_late_merge_keeps_the_written_order_of_orders_and_callouts():

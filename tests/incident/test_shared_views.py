@@ -10,6 +10,7 @@ from support.messaging import MemberNetwork
 from support.simulation import call_node
 
 from ridgemesh.core.errors import StorageError
+from ridgemesh.core.radio_packet import PacketKind
 from ridgemesh.crypto.roster import Role
 from ridgemesh.daemon.feeds.timeline import _format_csv_row
 from ridgemesh.incident.assignments import (
@@ -24,6 +25,7 @@ from ridgemesh.incident.markers import list_markers, remove_marker
 from ridgemesh.incident.replica import Replica
 from ridgemesh.incident.sos import SosService
 from ridgemesh.incident.team_changes import TEAM_EXPIRY_S, TeamService, get_assignment_status
+from ridgemesh.incident.team_status import list_last_contacts
 from ridgemesh.incident.timeline import Timeline
 from ridgemesh.messaging.model import (
     COMMAND_RECIPIENT,
@@ -308,20 +310,31 @@ def test_coordinators_with_nearly_equal_clocks_have_equal_reception_times(coordi
         assert len({message.received_at_s for message in messages}) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="logs with equal digests exchange no entry")
-def test_coordinators_that_logged_only_the_same_message_in_a_partition_agree_on_its_time():
+@pytest.mark.parametrize(
+    "content",
+    [
+        "Subject found",
+        pytest.param(
+            Location(46.5, 7.5),
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="logs with equal digests exchange no entry"
+            ),
+        ),
+    ],
+    ids=["text", "position_in_a_partition"],
+)
+def test_coordinators_that_logged_only_the_same_message_in_a_partition_agree_on_its_time(content):
     simulation = create_command_district()
     day, night = simulation.coordinators
     night.host.utc_error_s -= 300
     with patch.object(Replica, "receive_datagram"):
-        message_id = submit_message(simulation.handhelds[0], COMMAND_RECIPIENT, "Subject found")
+        message_id = submit_message(simulation.handhelds[0], COMMAND_RECIPIENT, content)
         simulation.advance_time(60)
     simulation.advance_time(300)
     day_s, night_s = (find_logged_reception(node.store, message_id).received_at_s for node in (day, night))
     assert day_s == night_s
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="times are reconciled by message id")
 def test_coordinators_that_saved_different_copies_of_an_sos_agree_on_its_time():
     simulation = create_command_district()
     (day, night), handheld = simulation.coordinators, simulation.handhelds[0]
@@ -340,6 +353,47 @@ def test_coordinators_that_saved_different_copies_of_an_sos_agree_on_its_time():
     simulation.advance_time(600)
     (day_sos,), (night_sos,) = (node.store.select_inbox("") for node in (day, night))
     assert day_sos.received_at_s == night_sos.received_at_s
+
+
+def send_failing_copies(rig, is_sos, listener_sets):
+    """No proof returns. Each set of coordinators hears one copy, which is a resend after the first."""
+    rig.drop_packets(lambda packet: packet.kind is PacketKind.PROOF)
+    messenger, message = rig.alpha.messenger, None
+    for listeners in listener_sets:
+        for coordinator in rig.day, rig.night:
+            coordinator.is_online = coordinator in listeners
+        if message:
+            message = resend_message(
+                messenger, rig.alpha.store.get_outbox_message(message.message_id), rig.now_s
+            )
+        elif is_sos:
+            message = SosService(messenger).send_alert(None, rig.now_s, expiry_s=20).message
+        else:
+            message = messenger.send_message(COMMAND_RECIPIENT, "Subject found", rig.now_s, expiry_s=20)
+        rig.advance_time(30)
+
+
+@pytest.mark.parametrize("is_sos", [False, True])
+@pytest.mark.parametrize("sender_error_s", [0, 3600])
+@pytest.mark.parametrize("listeners", ["d n", "d dn", "dn n", "n d n", "d n d"])
+def test_coordinators_agree_on_the_time_of_a_resent_message(rig, is_sos, sender_error_s, listeners):
+    rig.alpha.clock_error_s, rig.night.clock_error_s = sender_error_s, 5
+    coordinators = {"d": rig.day, "n": rig.night}
+    send_failing_copies(rig, is_sos, [list(map(coordinators.get, names)) for names in listeners.split()])
+    exchange_logs(rig.day, rig.night)
+    (day_message,), (night_message,) = (node.store.select_inbox("") for node in coordinators.values())
+    assert day_message.received_at_s == night_message.received_at_s
+
+
+@pytest.mark.parametrize("is_sos", [False, True])
+def test_resend_from_a_fast_clock_keeps_the_time_of_the_first_reception(rig, is_sos):
+    rig.alpha.clock_error_s, resent_at_s = 3600, rig.get_utc_s() + 30
+    send_failing_copies(rig, is_sos, [[rig.day], [rig.day]])
+    exchange_logs(rig.day, rig.night)
+    (day_message,), (night_message,) = (node.store.select_inbox("") for node in (rig.day, rig.night))
+    assert day_message.received_at_s == night_message.received_at_s < resent_at_s
+    contact = list_last_contacts(rig.night.messenger.context)[rig.alpha.identity.address]
+    assert contact.heard_at_s >= resent_at_s
 
 
 def test_coordinators_agree_on_the_reception_times_of_texts_of_any_length():

@@ -44,6 +44,7 @@ from ridgemesh.messaging.store import log_rows
 from ridgemesh.messaging.store.conversations import dismiss_urgent_message
 from ridgemesh.messaging.store.inbox_order import (
     WrittenOrder,
+    find_other_copy,
     raise_order_keys,
     save_inbox_message,
 )
@@ -126,18 +127,26 @@ class IncidentLog:
         )
 
     def append_reception(self, message: InboxMessage, plaintext: bytes, is_prompt: bool) -> None:
-        copies = [(message.message_id, COMMAND_RECIPIENT)]
-        self.append_entry(
-            MessageEntry(message.sender, copies, plaintext, message.received_at_s, is_prompt=is_prompt)
-        )
-        if len(plaintext) > _COMPARED_BYTES_MAX:
-            self.append_entry(ReceptionEntry(message.message_id, message.received_at_s))
+        """Call it before `message` is saved. A resend of a saved message gets the time of that row.
+
+        Two entries of one message have equal keys, so only a `ReceptionEntry` makes their logs differ.
+        """
+        copies, record = [(message.message_id, COMMAND_RECIPIENT)], parse_message_record(plaintext)
+        entry = MessageEntry(message.sender, copies, plaintext, message.received_at_s, is_prompt=is_prompt)
+        if copy := self._find_other_copy(entry, record):
+            entry = entry._replace(saved_at_s=copy.received_at_s)
+        if not self.append_entry(entry):
+            return
+        if copy:
+            self.append_entry(_create_contact(message.sender, message.received_at_s))
+        is_exact = self._count_coordinators() > 1 and not self._get_reception_tolerance_s(record)
+        if is_exact or len(plaintext) > _COMPARED_BYTES_MAX:
+            self.append_entry(ReceptionEntry(message.message_id, entry.saved_at_s))
 
     def append_contact(self, address: bytes, heard_at_s: float, clock_offset_s: float) -> None:
         interval_index = (heard_at_s - clock_offset_s) // _CONTACT_INTERVAL_S
         if interval_index > self._store.get_contact_time_s(address) // _CONTACT_INTERVAL_S:
-            time_s = max(int(heard_at_s) // _CONTACT_RESOLUTION_S * _CONTACT_RESOLUTION_S, 0)
-            self.append_entry(ContactEntry(address, time_s))
+            self.append_entry(_create_contact(address, heard_at_s))
 
     def request_replica(self, message_id: bytes) -> None:
         self.unreplicated_keys.append(compute_message_key(message_id))
@@ -307,17 +316,35 @@ class IncidentLog:
 
     def _get_reception_tolerance_s(self, record: MessageRecord) -> float:
         """Routine positions are most of the log, so an entry for each would double it."""
-        coordinator_count = len(self._roster.list_short_addresses(Role.COORDINATOR)) if self._roster else 0
         is_routine = is_position_report(record) and not record.is_emergency
-        return _RECEPTION_TOLERANCE_S if is_routine or coordinator_count > _EXACT_COORDINATOR_COUNT_MAX else 0
+        is_tolerant = is_routine or self._count_coordinators() > _EXACT_COORDINATOR_COUNT_MAX
+        return _RECEPTION_TOLERANCE_S if is_tolerant else 0
+
+    def _count_coordinators(self) -> int:
+        return len(self._roster.list_short_addresses(Role.COORDINATOR)) if self._roster else 0
 
     def _apply_reception(self, entry: ReceptionEntry) -> None:
-        if message := log_rows.find_logged_reception(self._store, entry.message_id):
-            time_s = _select_nearest_time_s(
-                (entry.received_at_s, message.received_at_s), message.created_at_s
-            )
+        message = log_rows.find_logged_reception(self._store, entry.message_id)
+        if message is None:
+            key = compute_message_key(entry.message_id)
+            if isinstance(logged := _parse_any_entry(self.find_bodies([key]).get(key, b"")), MessageEntry):
+                message = self._find_other_copy(logged, parse_message_record(logged.plaintext))
+        if message and message.is_to_command:
+            self._merge_reception_time(message, entry.received_at_s)
+
+    def _merge_reception_time(self, message: InboxMessage, received_at_s: float) -> None:
+        """No peer knows the time of a private copy, so that one yields when the row becomes shared."""
+        time_s = received_at_s
+        if message.is_to_command:
+            time_s = _select_nearest_time_s((time_s, message.received_at_s), message.created_at_s)
+        if time_s != message.received_at_s:
             offset_s = message.clock_offset_s + time_s - message.received_at_s
             self._store.update_inbox_message(message.row_id, received_at_s=time_s, clock_offset_s=offset_s)
+
+    def _find_other_copy(self, entry: MessageEntry, record: MessageRecord) -> InboxMessage | None:
+        """Return the row of the message in `entry`, which may have been saved under the id of a resend."""
+        copy = find_other_copy(self._store, *_create_inbox_message(entry, entry.copies[0][0], record, 0))
+        return copy if copy and copy.created_at_s == record.created_at_s else None
 
     def _save_contact(self, address: bytes, heard_at_s: float, utc_s: float, clock_offset_s: float) -> None:
         merged_at_s = heard_at_s if utc_s == math.inf else utc_s
@@ -377,13 +404,10 @@ class IncidentLog:
     def _add_inbox_message(
         self, entry: MessageEntry, message_id: bytes, record: MessageRecord, clock_offset_s: float
     ) -> list[InboxMessage]:
-        store = self._store
-        fields = record.content, record.created_at_s, entry.saved_at_s, record.is_emergency, record.is_point
-        message = InboxMessage(
-            0, message_id, entry.author, *fields, is_to_command=True, clock_offset_s=clock_offset_s
-        )
-        order = WrittenOrder(record.get_order_key(), record.get_fix_order_key(), entry.is_prompt)
-        saved_message = save_inbox_message(store, message, order, is_replicated=True)
+        if copy := self._find_other_copy(entry, record):
+            self._merge_reception_time(copy, entry.saved_at_s)
+        message, order = _create_inbox_message(entry, message_id, record, clock_offset_s)
+        saved_message = save_inbox_message(self._store, message, order, is_replicated=True)
         return [saved_message] if saved_message else []
 
     def _apply_outcome(self, entry: OutcomeEntry, utc_s: float, clock_offset_s: float) -> list[_Message]:
@@ -438,6 +462,20 @@ class IncidentLog:
             return False
         is_recipient = message.recipient == signer.address or signer.role is Role.COORDINATOR
         return is_recipient and proof.is_signed_by(signer, roster)
+
+
+def _create_contact(address: bytes, heard_at_s: float) -> ContactEntry:
+    return ContactEntry(address, max(int(heard_at_s) // _CONTACT_RESOLUTION_S * _CONTACT_RESOLUTION_S, 0))
+
+
+def _create_inbox_message(
+    entry: MessageEntry, message_id: bytes, record: MessageRecord, clock_offset_s: float
+) -> tuple[InboxMessage, WrittenOrder]:
+    fields = record.content, record.created_at_s, entry.saved_at_s, record.is_emergency, record.is_point
+    message = InboxMessage(
+        0, message_id, entry.author, *fields, is_to_command=True, clock_offset_s=clock_offset_s
+    )
+    return message, WrittenOrder(record.get_order_key(), record.get_fix_order_key(), entry.is_prompt)
 
 
 def _select_nearest_time_s(times_s: Sequence[float], written_at_s: float) -> float:
