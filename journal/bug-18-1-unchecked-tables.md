@@ -14,8 +14,10 @@ A value above 8 KiB, such as the recipients of a group message in a region, was 
 
 At first, only incidents were verified at each read. The API now also verifies the tables behind its lists of positions, members, conversations and urgent messages.
 
-**Open.** The other tables, such as counters and outsiders' keys and names, are checked only at a start and by `backup`. Sending reads them, so an error there would block every message, an SOS included, until a restart.
-`test_internal_row_that_is_altered_while_the_node_runs_is_not_used` is the expected failure.
+A damaged row of outsiders' keys and names, or of attempts to outsiders, now reads as absent. A lookup or a retry replaces it, so nothing is blocked. Before, one bit changed a shown name, or made the proof of one part count for the whole text.
+
+**Open.** The other tables, such as counters, are checked only at a start and by `backup`. Sending reads them, so an error there would block every message, an SOS included, until a restart.
+A counter cannot read as absent either, because 0 is as wrong as the altered value. `test_counter_that_is_altered_while_the_node_runs_is_not_used` is the expected failure.
 
 **Test.** `tests/messaging/store/test_table_damage.py`.
 

@@ -415,19 +415,7 @@ def test_lone_coordinator_with_an_unstable_uplink_proves_an_sos_in_bounded_time(
         simulation.advance_time(uptime_s)
 
 
-@pytest.mark.parametrize(
-    "is_revoked",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="nobody fetches a revoked coordinator's log"
-            ),
-        ),
-    ],
-    ids=["member", "revoked_before_the_handover"],
-)
+@pytest.mark.parametrize("is_revoked", [False, True], ids=["member", "revoked_before_the_handover"])
 def test_message_that_only_one_coordinator_has_proven_reaches_its_peer(is_revoked):
     simulation = create_command_district()
     (day, night), handheld = simulation.coordinators, simulation.handhelds[0]

@@ -170,11 +170,30 @@ def test_running_node_answers_nothing_from_an_altered_summary(tmp_path, database
             assert status_code == 507 and table in response["error"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a start checks the internal tables")
-def test_internal_row_that_is_altered_while_the_node_runs_is_not_used(database):
+def test_outsider_s_row_that_is_altered_before_a_recovery_is_not_used(database):
+    peer = MessageStore(database).get_peer(OUTSIDER)
     database.deserialize(database.serialize().replace(b"Sheriff", b"Sherifg"))
+    store = MessageStore(database)
+    assert store.get_peer(OUTSIDER) is None
+    store.save_peer(peer)
+    assert store.get_peer(OUTSIDER).display_name == "Sheriff"
+
+
+def test_altered_attempt_does_not_turn_the_proof_of_a_part_into_that_of_the_message(database):
+    store = MessageStore(database)
+    assert store.find_lxmf_attempt(b"h").remaining_part_count == 1
+    database.executescript(
+        "DROP TRIGGER renew_lxmf_attempts_checksum; UPDATE lxmf_attempts SET remaining_part_count = 0"
+    )
+    assert store.find_lxmf_attempt(b"h") is None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a start checks the counters")
+def test_counter_that_is_altered_while_the_node_runs_is_not_used(database):
+    value = int(TIME_S)
+    database.deserialize(database.serialize().replace(value.to_bytes(4), (value + 1).to_bytes(4)))
     with suppress(StorageError):
-        assert MessageStore(database).get_peer(OUTSIDER).display_name == "Sheriff"
+        assert MessageStore(database).get_counter("emission_time_s") == value
 
 
 def test_altered_incident_is_not_returned_before_a_recovery(database):

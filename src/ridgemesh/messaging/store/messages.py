@@ -29,6 +29,7 @@ from ridgemesh.messaging.store.checksums import (
     ROW_CHECKSUM_COLUMNS,
     compute_message_checksum,
     compute_row_checksum,
+    format_row_mismatch_sql,
     has_message_mismatch,
 )
 
@@ -407,8 +408,10 @@ class MessageStore:
         return float(self.execute_statement(query, address)[0][0])
 
     def get_peer(self, address: bytes) -> Peer | None:
+        """Return None for a damaged row too, so that a new lookup replaces it."""
+        condition = f"address = ? AND NOT {format_row_mismatch_sql('peers')}"
         rows = self.execute_statement(
-            f"SELECT {', '.join(Peer._fields)} FROM peers WHERE address = ?", address
+            f"SELECT {', '.join(Peer._fields)} FROM peers WHERE {condition}", address
         )
         return Peer(*rows[0]) if rows else None
 
@@ -429,8 +432,11 @@ class MessageStore:
         self._write_row("REPLACE INTO lxmf_attempts", attempt._asdict())
 
     def find_lxmf_attempt(self, hash_prefix: bytes) -> LxmfAttempt | None:
-        columns = ", ".join(LxmfAttempt._fields)
-        query = f"SELECT {columns} FROM lxmf_attempts WHERE packet_hash BETWEEN ? AND ? LIMIT 1"
+        """Return None for a damaged row too, so that the message gets another attempt."""
+        query = (
+            f"SELECT {', '.join(LxmfAttempt._fields)} FROM lxmf_attempts WHERE packet_hash BETWEEN ? AND ?"
+            f" AND NOT {format_row_mismatch_sql('lxmf_attempts')} LIMIT 1"
+        )
         rows = self.execute_statement(query, hash_prefix, _get_upper_bound(hash_prefix))
         return LxmfAttempt(*rows[0]) if rows else None
 
