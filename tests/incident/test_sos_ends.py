@@ -348,9 +348,18 @@ def test_teammate_follows_each_reopening_once_it_is_acknowledged_and_each_closur
     assert [list_states(node) for node in (rig.base, rig.sender, rig.teammate)] == [["closed"]] * 3
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a reopening is derived, and sends nothing")
 def test_teammate_learns_of_a_reopening_that_nobody_has_acknowledged(rig):
     notice_id = rig.send_alert(COMMAND_RECIPIENT, rig.teammate)
+    reopen_alert(rig, notice_id)
+    rig.network.advance_time(1800)
+    assert list_states(rig.teammate) == ["open"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a reopening is derived, and sends nothing")
+def test_unnamed_teammate_learns_of_an_unacknowledged_reopening(rig):
+    notice_id = rig.alert_team()
+    rig.base.is_online = rig.sender.has_uplink = True
+    rig.network.advance_time(300)
     reopen_alert(rig, notice_id)
     rig.network.advance_time(1800)
     assert list_states(rig.teammate) == ["open"]
@@ -731,3 +740,78 @@ def test_sos_reopens_after_the_clock_of_its_closure_was_set_back(rig):
     rig.sender.is_online = rig.sender.has_route = True
     rig.network.advance_time(150)
     assert list_states(rig.base) == ["open"]
+
+
+def answer_silent_sender(method, clock_error_s=0):
+    """The SOS names both coordinators, and its sender is off until the answer has failed."""
+    rig = AlertRig()
+    rig.other.clock_error_s = clock_error_s
+    notice_id = rig.send_alert(rig.base, rig.other)
+    if method is SosService.close_alert:
+        rig.call_service(rig.other, SosService.acknowledge_alert, notice_id)
+    rig.sender.is_online = rig.sender.has_route = False
+    rig.call_service(rig.base, method, notice_id)
+    rig.network.advance_time(SOS_EXPIRY_S + 60)
+    assert list_states(rig.base) == list_states(rig.other) != ["open"]
+    rig.sender.is_online = rig.sender.has_route = True
+    return rig, notice_id
+
+
+@pytest.mark.parametrize("clock_error_s", [-86_400, 0, 86_400])
+def test_named_coordinator_reopens_an_sos_without_the_author_of_its_closure(clock_error_s):
+    rig, notice_id = answer_silent_sender(SosService.close_alert, clock_error_s)
+    rig.base.is_online = False
+    rig.network.advance_time(2400)
+    rig.other.restart_messenger()
+    assert list_states(rig.other) == ["open"]
+    rig.call_service(rig.other, SosService.acknowledge_alert, notice_id)
+    assert list_states(rig.other) == list_states(rig.sender) == ["acknowledged"]
+
+
+@pytest.mark.parametrize("closer_name", ["base", "other"])
+def test_named_coordinator_follows_the_reopening_and_the_next_closure(closer_name):
+    rig, notice_id = answer_silent_sender(SosService.close_alert)
+    rig.network.drop_packets(
+        lambda p: (p.source, p.destination) == (rig.sender.short_address, rig.other.short_address)
+    )
+    rig.sender.send_message(rig.base, "Still here")
+    rig.network.advance_time(10)
+    rig.call_service(rig.base, SosService.acknowledge_alert, notice_id)
+    nodes = rig.base, rig.other, rig.sender
+    assert list(map(list_states, nodes)) == [["acknowledged"]] * 3
+    rig.call_service(getattr(rig, closer_name), SosService.close_alert, notice_id)
+    assert list(map(list_states, nodes)) == [["closed"]] * 3
+
+
+@pytest.mark.parametrize("clock_error_s", [-86_400, 0, 86_400])
+def test_delivered_closure_lasts_at_a_named_coordinator(clock_error_s):
+    rig = AlertRig()
+    rig.other.clock_error_s = clock_error_s
+    notice_id = rig.send_alert(rig.base, rig.other)
+    rig.sender.is_online = False  # It repeats the SOS once more.
+    rig.call_service(rig.base, SosService.close_alert, notice_id)
+    rig.network.advance_time(150)
+    rig.sender.is_online = True
+    rig.network.advance_time(SOS_EXPIRY_S + 600)
+    rig.sender.send_message(rig.other, "Back at the hut")
+    rig.network.advance_time(600)
+    assert list_states(rig.other) == list_states(rig.sender) == ["closed"]
+
+
+def test_coordinators_own_sos_is_open_after_its_closure_has_failed():
+    rig = AlertRig()
+    notice_id = rig.send_alert(sender=rig.other)
+    rig.other.is_online = rig.other.has_route = False
+    rig.call_service(rig.base, SosService.close_alert, notice_id)
+    rig.network.advance_time(SOS_EXPIRY_S + 60)
+    rig.other.is_online = rig.other.has_route = True
+    exchange_logs(rig.base, rig.other)
+    rig.network.advance_time(150)
+    assert list_states(rig.base) == list_states(rig.other) == ["open"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its author sees a private answer fail")
+def test_named_coordinator_learns_of_a_failed_private_acknowledgement():
+    rig, _ = answer_silent_sender(SosService.acknowledge_alert)
+    rig.network.advance_time(1800)
+    assert list_states(rig.other) == list_states(rig.base) == ["open"]

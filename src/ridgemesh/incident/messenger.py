@@ -12,6 +12,7 @@ from ridgemesh.incident.handover import HandoverSender
 from ridgemesh.incident.log import IncidentLog
 from ridgemesh.incident.markers import forward_removal
 from ridgemesh.incident.shared_outbox import OutboxArbiter, SharedOutbox
+from ridgemesh.incident.sos import SosService
 from ridgemesh.incident.sos_repeats import SosRepeater
 from ridgemesh.incident.team_changes import TeamService
 from ridgemesh.messaging.context import MessagingContext
@@ -98,6 +99,9 @@ class IncidentMessenger(Messenger):
     def _handle_received_notice(self, notice: Notice, now_s: float) -> None:
         self.alert_notice_count += notice.kind in _ALERT_KINDS
         self._sos_repeater.handle_reception(notice, now_s)
+        if notice.kind is NoticeKind.SOS:
+            with suppress(StorageError):  # The next repetition tries again.
+                SosService(self).record_repetition(notice.notice_id)
         if notice.kind is NoticeKind.MARKER_REMOVAL:
             with suppress(InputError):  # This device is revoked.
                 forward_removal(self, notice.notice_id, now_s)

@@ -32,13 +32,17 @@ from ridgemesh.messaging.store.notices import (
 from ridgemesh.messaging.store.positions import Position
 from ridgemesh.messaging.store.sos import (
     get_answer_failure_time_s,
+    is_closure_lapsed,
     is_closure_superseded,
     list_ended_alert_ids,
     list_newest_alert_ids,
     list_unended_alert_ids,
+    mark_closure_lapsed,
 )
 
 ALERT_PAGE_SIZE_DEFAULT = 50
+
+_TRANSIT_TIME_S_MAX = 600.0  # A repetition can cross a closure for this long.
 
 _Message = InboxMessage | OutboxMessage
 
@@ -74,9 +78,15 @@ def _is_undelivered(message: _Message | NoticeCopy) -> bool:
     )
 
 
-def _is_written_after(message: _Message, other: OutboxMessage) -> bool:
-    if isinstance(message, OutboxMessage):
+def _is_written_after(message: _Message, other: _Message) -> bool:
+    if isinstance(message, OutboxMessage) and isinstance(other, OutboxMessage):
         return (message.order_key or 0) > (other.order_key or 0)
+    if (
+        isinstance(message, InboxMessage)
+        and isinstance(other, InboxMessage)
+        and (message.sender, message.author) == (other.sender, other.author)
+    ):
+        return message.created_at_s > other.created_at_s
     return get_steady_time_s(message) > get_steady_time_s(other)
 
 
@@ -124,8 +134,8 @@ class SosService:
             or not alert.update_deliveries
             or _is_undelivered(alert.update_deliveries[0])
         ):
-            closures = [] if alert.end else list_sent_copies(self._store, NoticeKind.SOS_CLOSE, notice_id)
-            if closures:
+            closures = [] if alert.end else self._list_notices(NoticeKind.SOS_CLOSE, notice_id)
+            if self._context.incident_log and any(map(self._context.is_from_coordinator, closures)):
                 self._send_reopening(alert.message, closures, now_s)
             else:
                 self._send_answer(NoticeKind.SOS_ACK, alert.message, now_s)
@@ -156,6 +166,17 @@ class SosService:
                     recipients = dict.fromkeys(c.recipient for c in copies if c.is_emergency == is_emergency)
                     self._messenger.send_notice(list(recipients), notice, now_s, SOS_EXPIRY_S, is_emergency)
         return self.get_alert(notice_id)
+
+    def record_repetition(self, notice_id: bytes) -> None:
+        """Reopen the SOS, which has just arrived again, if its received closures have expired.
+
+        Only their authors see them fail, but a sender that has a closure repeats nothing.
+        """
+        for closure in list_received_copies(self._store, NoticeKind.SOS_CLOSE, notice_id):
+            age_s = self._context.clock.estimate_age_s(closure.received_at_s, closure.clock_offset_s)
+            is_expired = max(age_s, self._context.get_utc_s() - closure.created_at_s) > SOS_EXPIRY_S
+            if is_expired and age_s > _TRANSIT_TIME_S_MAX and not is_closure_lapsed(self._store, closure):
+                mark_closure_lapsed(self._store, closure)
 
     def get_alert(self, notice_id: bytes) -> SosAlert:
         return self._create_alert(notice_id, list_last_contacts(self._context))
@@ -197,9 +218,14 @@ class SosService:
         acknowledgements = self._list_notices(NoticeKind.SOS_ACK, notice_id)
         closures = self._list_notices(NoticeKind.SOS_CLOSE, notice_id)
         forwarded_closures = self._filter_by_author(closures, sender)
-        if not forwarded_closures and (lapsed := self._list_lapsed_answers(closures, sender, heard_at_s)):
-            acknowledgements = [m for m in acknowledgements if all(_is_written_after(m, c) for c in lapsed)]
-            closures = []
+        if not forwarded_closures:
+            lapsed = self._list_lapsed_answers(closures, sender, heard_at_s)
+            obsolete = self._list_obsolete_closures(closures, lapsed, is_own)
+            closures = [m for m in closures if m not in obsolete]
+            lapsed_closures: Sequence[_Message] = lapsed or ([] if closures else obsolete)
+            acknowledgements = [
+                m for m in acknowledgements if all(_is_written_after(m, c) for c in lapsed_closures)
+            ]
         is_bystander = not is_own and self._context.incident_log is None
         if closures and is_bystander and is_closure_superseded(self._store, notice_id):
             closures = []
@@ -238,6 +264,23 @@ class SosService:
         is_lapsed = all(_is_undelivered(m) and self._is_heard_after_failure(m, heard_at_s) for m in sent)
         return sent if is_lapsed else []
 
+    def _list_obsolete_closures(
+        self, closures: list[_Message], lapsed: list[OutboxMessage], is_own: bool
+    ) -> list[_Message]:
+        """Return the `closures` that no longer count, given the `lapsed` copies for the SOS's sender."""
+
+        def is_obsolete(closure: _Message) -> bool:
+            if isinstance(closure, OutboxMessage):
+                return bool(lapsed)
+            is_written_anew = all(
+                closure.created_at_s > sent.expires_at_s
+                and get_steady_time_s(closure) > get_answer_failure_time_s(self._store, sent)
+                for sent in lapsed
+            )
+            return not is_own and (not is_written_anew or is_closure_lapsed(self._store, closure))
+
+        return list(filter(is_obsolete, closures))
+
     def _is_heard_after_failure(self, answer: OutboxMessage, heard_at_s: float | None) -> bool:
         """Any one sign suffices, so that a wrong clock or a missed contact keeps no live SOS closed.
 
@@ -247,7 +290,8 @@ class SosService:
         failed_at_s = answer.created_at_s if is_revoked else answer.expires_at_s
         steady_s = get_answer_failure_time_s(self._store, answer)
         return (
-            (heard_at_s or 0) > failed_at_s
+            answer.recipient == self._context.identity.address
+            or (heard_at_s or 0) > failed_at_s
             or has_later_contact(self._store, answer.recipient, failed_at_s, steady_s)
             or self._has_later_reopening(answer)
         )
@@ -300,14 +344,15 @@ class SosService:
         text = self._describe_alert(alert, closures, "closed") if has_text else ""
         self._send_team_answer(NoticeKind.SOS_CLOSE, alert, text, teammates, now_s)
 
-    def _send_reopening(self, alert: InboxMessage, closures: list[OutboxMessage], now_s: float) -> None:
+    def _send_reopening(self, alert: InboxMessage, closures: list[_Message], now_s: float) -> None:
         """Acknowledge an SOS whose `closures` have failed, also to the handhelds that were sent one."""
-        members = filter(None, map(self._context.find_member, {closure.recipient for closure in closures}))
+        recipients = {closure.recipient for closure in closures if isinstance(closure, OutboxMessage)}
+        members = filter(None, map(self._context.find_member, recipients))
         teammates = sorted({m.address for m in members if m.role is Role.HANDHELD} - {alert.sender})
         text = self._describe_alert(alert, closures, "open")
         self._send_team_answer(NoticeKind.SOS_ACK, alert, text, teammates, now_s)
 
-    def _describe_alert(self, alert: InboxMessage, closures: list[OutboxMessage], state: str) -> str:
+    def _describe_alert(self, alert: InboxMessage, closures: Sequence[_Message], state: str) -> str:
         """Name the sender, because a teammate may never have had the SOS, or may have its own.
 
         The number of earlier `closures` keeps a recipient from discarding the answer as a duplicate.
@@ -315,7 +360,7 @@ class SosService:
         """
         sender = self._context.roster.find_record(alert.sender) if self._context.roster else None
         text = f"SOS of {sender.call_sign}" if sender and alert.is_to_command else "SOS"
-        closure_count = len({closure.order_key for closure in closures})
+        closure_count = len({m.order_key if isinstance(m, OutboxMessage) else m.message_id for m in closures})
         if closure_count:
             text += f" is {state} again" + (f" ({closure_count})" if closure_count > 1 else "")
         return text

@@ -2,7 +2,7 @@
 
 import math
 
-from ridgemesh.messaging.model import COMMAND_RECIPIENT, Notice, NoticeKind, OutboxMessage
+from ridgemesh.messaging.model import COMMAND_RECIPIENT, InboxMessage, Notice, NoticeKind, OutboxMessage
 from ridgemesh.messaging.store.messages import MessageStore
 
 _ANSWER_KINDS = (NoticeKind.SOS_ACK, NoticeKind.SOS_CLOSE)
@@ -108,6 +108,26 @@ def get_answer_failure_time_s(store: MessageStore, answer: OutboxMessage) -> flo
 
 def _get_failure_counter_name(answer: OutboxMessage) -> str:
     return f"answer_failure_s {answer.message_id.hex()}"
+
+
+def mark_closure_lapsed(store: MessageStore, closure: InboxMessage) -> None:
+    store.advance_counter(_get_lapse_counter_name(closure), 1)
+
+
+def is_closure_lapsed(store: MessageStore, closure: InboxMessage) -> bool:
+    """Return whether the SOS was repeated after the expiry of `closure`, or its author has reopened it."""
+    query = (
+        "SELECT 1 FROM inbox AS closure CROSS JOIN inbox AS reopening USING (notice_id)"
+        " WHERE closure.row_id = ? AND reopening.notice_kind = 'sos_ack' AND reopening.text != ''"
+        " AND +reopening.sender = closure.sender AND +reopening.order_key > closure.order_key"
+    )
+    return bool(
+        store.get_counter(_get_lapse_counter_name(closure)) or store.execute_statement(query, closure.row_id)
+    )
+
+
+def _get_lapse_counter_name(closure: InboxMessage) -> str:
+    return f"lapsed_closure {closure.message_id.hex()}"
 
 
 def _select_ids(store: MessageStore, query: str, *parameters: object) -> list[bytes]:
