@@ -8,10 +8,10 @@ from support.traffic import assert_delivered, wait_until_online
 
 
 def assert_single_reply_arrives(
-    delay_s, text_bytes, seed=1, is_contact_in_outage=False, is_handheld_new=False
+    delay_s, text_bytes, seed=1, is_contact_in_outage=False, is_handheld_new=False, upper_relays=()
 ):
     """gateway0 relays for gateway1 during an outage. The outsider replies `delay_s` after its end."""
-    links = create_chain("gateway1", "gateway0", "relay0", "handheld0")
+    links = create_chain("gateway1", *upper_relays, "gateway0", "relay0", "handheld0")
     simulation = create_simulation(
         seed, links=links, backbone={"announces_per_s": 0.1}, outsider_count=1, startup_s=0
     )
@@ -50,7 +50,13 @@ def test_queued_reply_follows_a_handheld_that_started_during_the_outage():
     assert_single_reply_arrives(8, 5, 1, is_contact_in_outage=True, is_handheld_new=True)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the gateways hold different fragments of it")
 def test_reply_in_transit_reaches_a_handheld_that_started_during_the_outage():
     for seed in range(1, 7):
         assert_single_reply_arrives(0, 5, seed, is_contact_in_outage=True, is_handheld_new=True)
+
+
+@pytest.mark.parametrize(("delay_s", "seed"), [(0, 1), (11, 2), (14, 3)])
+def test_reply_follows_a_returned_gateway_that_had_joined_through_a_relay(delay_s, seed):
+    assert_single_reply_arrives(
+        delay_s, 100, seed, is_contact_in_outage=True, is_handheld_new=True, upper_relays=["relay1"]
+    )

@@ -12,6 +12,8 @@ from ridgemesh.radio.wire.routing_items import DEPTH_MAX
 HANDHELD_COUNT_MAX = 600
 RELAY_COUNT_MAX = 64
 
+_FORMER_PARENT_FLAG = 1 << ADDRESS_BITS
+
 
 class Presence(IntEnum):
     """The values between the first two count the frames that failed since the handheld was last heard."""
@@ -92,7 +94,15 @@ class RelayTree:
 
     def get_parent(self, relay: int) -> int:
         link = self._links.get_record(relay)
-        return link.parent if link else 0
+        return link.parent if link and not link.parent & _FORMER_PARENT_FLAG else 0
+
+    def set_former_parent(self, relay: int, parent: int) -> None:
+        """Remove `relay` from the tree, and remember that it was below `parent`."""
+        self.set_parent(relay, parent | _FORMER_PARENT_FLAG)
+
+    def get_former_parent(self, relay: int) -> int:
+        link = self._links.get_record(relay)
+        return link.parent & ADDRESS_MASK if link and link.parent & _FORMER_PARENT_FLAG else 0
 
     def list_branch(self, relay: int) -> list[int]:
         """Return `relay` and its known ancestors, even if they are not below this node."""

@@ -316,7 +316,9 @@ class RelayRouter(Router):
         packet, is_handheld = hop.packet, self._context.is_handheld
         if not hop.is_upward:
             record = self.handheld_routes.get_record(packet.destination)
-            if is_handheld(packet.destination) and not (record and record.relay == hop.relay):
+            # At a root, the packet comes from another tree, whose route can be outdated.
+            is_known = self.has_own_uplink and self.get_working_relay(packet.destination)
+            if is_handheld(packet.destination) and not (is_known or (record and record.relay == hop.relay)):
                 self.handheld_routes.set_relay(packet.destination, hop.relay)
             if self.get_working_relay(packet.source):
                 # The source may have left, and no acknowledgement would show that its proof got lost here.
@@ -344,7 +346,10 @@ class RelayRouter(Router):
                 self.tree.set_parent(child, relay)
         if len(report.children) < REPORT_CHILD_COUNT_MAX:
             for child in set(self.tree.list_children(relay)).difference(report.children):
-                self.tree.remove_relay(child)
+                if self._context.roster.get_role(child) is Role.GATEWAY:
+                    self.tree.set_former_parent(child, relay)
+                else:
+                    self.tree.remove_relay(child)
         for record in filter(None, map(self.handheld_routes.get_record, report.lost_handhelds)):
             if record.relay == relay and record.presence == Presence.PRESENT:
                 self._count_failure(record.address)
@@ -411,13 +416,29 @@ class RelayRouter(Router):
             return path[1]
         if return_hop := self._find_return_hop(entry.relay):
             return return_hop
-        awaits_route = (
-            self.is_recovering_routes
-            and entry.source == UPLINK_ADDRESS
-            and entry.kind != PacketKind.PROOF
-            and entry.attempt_count > 0
-        )
+        is_sent_once = entry.source == UPLINK_ADDRESS and entry.kind != PacketKind.PROOF
+        if is_sent_once and (former_hop := self._find_former_hop(entry)):
+            return former_hop
+        awaits_route = self.is_recovering_routes and is_sent_once and entry.attempt_count > 0
         return 0 if awaits_route else entry.destination
+
+    def _find_former_hop(self, entry: QueueEntry) -> int:
+        """Return the next hop to a gateway that has left this tree with the relay of `entry`, or 0.
+
+        Its uplink has probably returned, and it still has its routes. Only a neighbor is known to be a root,
+        so a more distant gateway gets `entry` after the direct attempt.
+        """
+        gateway = self.tree.list_branch(entry.relay)[-1]
+        neighbor = self.neighbors.get_neighbor(gateway)
+        if (
+            neighbor
+            and neighbor.has_uplink
+            and neighbor.root == gateway
+            and not self.is_silent_relay(gateway)
+        ):
+            return gateway
+        path = self.tree.find_path(self.tree.get_former_parent(gateway))
+        return path[1] if len(path) > 1 and entry.attempt_count else 0
 
     def _find_return_hop(self, relay: int) -> int:
         """Return the neighbor whose secondary route has brought packets from `relay`, or 0."""
