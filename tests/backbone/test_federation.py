@@ -100,11 +100,21 @@ def test_newer_announce_moves_a_path_and_a_closed_connection_withdraws_it(hubs, 
 
 def test_tunnel_is_restored_at_another_hub(hubs, links):
     gateway, moved_gateway = map(RawPeer, hubs)
+    identity = hubs[0].create_identity()
+    gateway.send_packets(create_tunnel_synthesis(identity, hubs[0].random))
+    address = gateway.register_identity(hop_count=17).address
+    moved_gateway.send_packets(create_tunnel_synthesis(identity, hubs[0].random))
+    assert hubs[1].hub.get_path_connection(address) == moved_gateway.stream.connection_id
+
+
+@pytest.mark.parametrize("hub_index", [0, 1])
+def test_replayed_tunnel_synthesis_moves_no_path_at_any_hub(hubs, links, hub_index):
+    gateway, replayer = RawPeer(hubs[0]), RawPeer(hubs[hub_index])
     synthesis = create_tunnel_synthesis(hubs[0].create_identity(), hubs[0].random)
     gateway.send_packets(synthesis)
     address = gateway.register_identity(hop_count=17).address
-    moved_gateway.send_packets(synthesis)
-    assert hubs[1].hub.get_path_connection(address) == moved_gateway.stream.connection_id
+    replayer.send_packets(synthesis)
+    assert gateway.wait_for_packet(body=RawPeer(hubs[hub_index]).send_data(address).body)
 
 
 def test_hub_that_is_not_listed_gets_no_path(hubs):

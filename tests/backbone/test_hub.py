@@ -49,12 +49,12 @@ def test_hub_still_routes_after_arbitrary_packets():
 def test_unused_path_expires_from_table_and_tunnel():
     harness = VirtualHarness()
     gateway = RawPeer(harness)
-    synthesis = create_tunnel_synthesis(harness.create_identity(), harness.random)
-    gateway.send_packets(synthesis)
+    identity = harness.create_identity()
+    gateway.send_packets(create_tunnel_synthesis(identity, harness.random))
     address = gateway.register_identity().address
     harness.now_s += PATH_LIFETIME_S
     harness.advance_time(10)
-    gateway.send_packets(synthesis)
+    gateway.send_packets(create_tunnel_synthesis(identity, harness.random))
     assert harness.hub.get_path_connection(address) is None
 
 

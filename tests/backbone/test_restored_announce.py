@@ -15,12 +15,12 @@ SERVES_OLD_ANNOUNCE = pytest.mark.xfail(
 )
 def test_restored_tunnel_does_not_bring_a_call_sign_back(hub):
     requester, old_gateway, new_gateway = hub.connect_peers(3)
-    handheld, synthesis = hub.create_identity(), create_tunnel_synthesis(hub.create_identity(), hub.random)
+    handheld, identity = hub.create_identity(), hub.create_identity()
     for gateway, packet in (
-        (old_gateway, synthesis),
+        (old_gateway, create_tunnel_synthesis(identity, hub.random)),
         (old_gateway, create_announce(handheld, 1, b"call sign").to_packet(17, True)),
         (new_gateway, create_announce(handheld, 2).to_packet(17, True)),
-        (old_gateway, synthesis),
+        (old_gateway, create_tunnel_synthesis(identity, hub.random)),
     ):
         gateway.send_packets(packet)
         hub.advance_time(1)

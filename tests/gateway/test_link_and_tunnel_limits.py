@@ -18,10 +18,21 @@ def test_links_of_handhelds_that_are_off_make_room_too():
     assert any(packet.destination == link_id for packet in gateway.sent_packets)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a tunnel packet has no time or challenge")
-def test_recorded_tunnel_packet_takes_no_handheld_s_path():
+def assert_replay_takes_no_path(is_hub_restarted):
     rig, gateway, handheld = create_attached_rig(gateway_count=1)
     *_, packet = (packet for packet in gateway.sent_packets if packet.destination == TUNNEL_SYNTHESIS_ADDRESS)
+    if is_hub_restarted:
+        rig.restart_hub()
+        rig.advance_time(30)
     rig.coordinator.send_bytes(encode_frame(packet.encode()))
     rig.advance_time(60)
     rig.assert_reachable_by_outsider(handheld)
+
+
+def test_recorded_tunnel_packet_takes_no_handheld_s_path():
+    assert_replay_takes_no_path(is_hub_restarted=False)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a hub stores nothing on disk")
+def test_tunnel_packet_from_before_the_hub_s_restart_takes_no_path():
+    assert_replay_takes_no_path(is_hub_restarted=True)

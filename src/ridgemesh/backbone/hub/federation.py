@@ -17,7 +17,7 @@ from random import Random
 
 from ridgemesh.backbone.announce import parse_announce
 from ridgemesh.backbone.framing import encode_frame
-from ridgemesh.backbone.hub.tables import PATH_COUNT_MAX, PATH_LIFETIME_S, Path, PathTable
+from ridgemesh.backbone.hub.tables import PATH_COUNT_MAX, PATH_LIFETIME_S, DuplicateFilter, Path, PathTable
 from ridgemesh.backbone.packet import (
     FEDERATION_ADDRESS,
     BackbonePacket,
@@ -37,6 +37,8 @@ _SECRET_BYTES = 16
 _HELLO = struct.Struct(f">{_SECRET_BYTES}s")
 _STATUS = struct.Struct(">32s?Q")  # hub id, is_accepted, count of updates sent
 _PATH = struct.Struct(">??32s")  # is_transit, is_public, tunnel id; the announce packet follows.
+_SYNTHESIS = struct.Struct(">32s")  # The hash of a tunnel synthesis without its signature.
+_SYNTHESIS_COUNT_MIN = 200_000  # So many are remembered, and at most twice as many.
 _NO_TUNNEL_ID = bytes(32)
 
 
@@ -45,6 +47,7 @@ class _MessageType(IntEnum):
     STATUS = 1
     PATH = 2
     WITHDRAWAL = 3
+    SYNTHESIS = 4
 
 
 class PeerState(StrEnum):
@@ -101,6 +104,7 @@ class Federation:
         self._subscribers: dict[int, _Subscriber] = {}
         self._remote_paths: OrderedDict[bytes, dict[int, Path]] = OrderedDict()  # By address and connection.
         self._minority_start_s: float | None = None
+        self._synthesis_hashes = DuplicateFilter(_SYNTHESIS_COUNT_MIN)
 
     def has_connection(self, connection_id: int) -> bool:
         return connection_id in self._peers or connection_id in self._subscribers
@@ -174,6 +178,15 @@ class Federation:
         for connection_id in self._subscribers:
             self._update_subscriber(connection_id, address, is_public)
 
+    def record_synthesis(self, synthesis_hash: bytes) -> bool:
+        """Return False for a replay. The peers are told, because they hold a copy of the tunnel."""
+        if synthesis_hash in self._synthesis_hashes:
+            return False
+        self._synthesis_hashes.add(synthesis_hash)
+        for connection_id in self._subscribers:
+            self._send_message(connection_id, _MessageType.SYNTHESIS, synthesis_hash)
+        return True
+
     def receive_message(self, connection_id: int, body: bytes, now_s: float) -> tuple[Path, bool] | None:
         """Return any imported path, and whether to rebroadcast it. May raise `MalformedPacketError`."""
         peer, content = self._peers.get(connection_id), body[1:]
@@ -190,6 +203,8 @@ class Federation:
                     peer.update_count += 1
                     self._remove_remote_path(connection_id, content)
                     self.export_path(content)
+                case _MessageType.SYNTHESIS if peer:
+                    self.record_synthesis(*_SYNTHESIS.unpack(content))
                 case message_type:
                     raise MalformedPacketError(f"unexpected federation {message_type=}")
         except (IndexError, struct.error) as error:

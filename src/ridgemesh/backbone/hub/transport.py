@@ -8,6 +8,7 @@ import math
 from collections import Counter, OrderedDict
 from collections.abc import Callable
 from dataclasses import dataclass
+from hashlib import sha256
 from random import Random
 from typing import Any
 
@@ -37,7 +38,7 @@ from ridgemesh.backbone.packet import (
 )
 from ridgemesh.core.bounded import insert_bounded
 from ridgemesh.core.errors import MalformedPacketError
-from ridgemesh.core.sizes import ADDRESS_BYTES
+from ridgemesh.core.sizes import ADDRESS_BYTES, SIGNATURE_BYTES
 
 INTERFACE_MTU_BYTES = 131_072
 # Twice Reticulum's MTU. The hub stores each announce, and adds headers when it passes one on.
@@ -239,12 +240,14 @@ class Hub:
         if is_plain_data and packet.destination == TUNNEL_SYNTHESIS_ADDRESS:
             connection = self._connections[connection_id]
             connection.tunnel_id = parse_tunnel_synthesis(packet.body)
-            for address in self._table.restore_tunnel(connection.tunnel_id, connection_id):
+            # The packet has no time or challenge, but a client signs a new random tag each time.
+            is_new = self.federation.record_synthesis(sha256(packet.body[:-SIGNATURE_BYTES]).digest())
+            for address in self._table.restore_tunnel(connection.tunnel_id, connection_id) if is_new else ():
                 self.federation.export_path(address)
             if session_address := parse_session_address(packet.body):
                 connection.session_address = session_address
                 self._report_minority(connection_id, now_s)
-            return None
+            return None if is_new else "duplicate"
         if is_plain_data and packet.destination == FEDERATION_ADDRESS:
             if imported := self.federation.receive_message(connection_id, packet.body, now_s):
                 self._report_path(*imported, now_s)
