@@ -60,3 +60,38 @@ def test_reply_follows_a_returned_gateway_that_had_joined_through_a_relay(delay_
     assert_single_reply_arrives(
         delay_s, 100, seed, is_contact_in_outage=True, is_handheld_new=True, upper_relays=["relay1"]
     )
+
+
+def assert_relayed_update_moves_no_handheld(delay_s, seed, lower_relays=()):
+    """gateway0 relays the handheld's update to gateway1, and its own uplink returns `delay_s` after joining."""
+    links = create_chain("handheld0", *lower_relays, "gateway0", "relay1", "relay2", "relay3", "gateway1")
+    simulation = create_simulation(seed, links=links, backbone={"announces_per_s": 0.1}, outsider_count=1)
+    (handheld,), (outsider,), (near, far) = simulation.handhelds, simulation.outsiders, simulation.gateways
+    assert_delivered(simulation, handheld, outsider, 300)
+    assert_delivered(simulation, outsider, handheld, 300)
+    backbone = simulation.runner.backbone
+    backbone.start_outage(near.name)
+    backbone.start_outage(far.name)
+    simulation.advance_time(60)
+    backbone.end_outage(far.name)
+    simulation.wait_until(lambda: near.node.radio.has_uplink, 200)
+    simulation.advance_time(delay_s)
+    backbone.end_outage(near.name)
+    wait_until_online(simulation, near)
+    simulation.advance_time(65)
+    assert [gateway.get_node_status()["handhelds"]["attached"] for gateway in (near, far)] == [1, 0]
+    outsider.send_text(handheld.address, "reply")
+    simulation.advance_time(3)
+    simulation.crash_node(outsider)
+    simulation.wait_until(lambda: len(handheld.list_inbox_contents()) == 2, 90)
+
+
+@pytest.mark.parametrize(("delay_s", "seed"), [(9, 6), (12, 4), (16, 7)])
+def test_update_that_is_still_in_the_former_tree_moves_no_handheld(delay_s, seed):
+    assert_relayed_update_moves_no_handheld(delay_s, seed)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the other root does not know the whole route")
+def test_update_that_precedes_its_relay_s_report_moves_no_handheld():
+    for delay_s, seed in (12, 16), (8, 4), (0, 8), (16, 5):
+        assert_relayed_update_moves_no_handheld(delay_s, seed, ["relay0"])

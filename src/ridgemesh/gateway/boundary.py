@@ -430,6 +430,9 @@ class Boundary:
             self._radio.receive_peer_message(peer, content, now_s)
         elif message_type == MessageType.OBSERVATIONS:
             batch = parse_attachment_batch(content)
+            for handheld, _ in batch.observations if self._is_online() else ():
+                if self._attachments.is_outdated_claim(handheld, batch):
+                    self._outbound.claim_handheld(handheld, now_s)
             for packet in self._attachments.receive_batch(peer, batch, self._is_online(), now_s):
                 # A queued proof has lost its source, but a peer admits only a member's proof.
                 source = packet.source or self.channel.own_short_address * (packet.kind is PacketKind.PROOF)

@@ -15,6 +15,10 @@ class RadioPort(Protocol):
     def clock(self) -> MeshClock: ...
 
     @property
+    def parent(self) -> int:
+        """The next hop toward the root, or 0 at a root."""
+
+    @property
     def is_dense(self) -> bool:
         """Whether all relays of the district share one channel."""
 

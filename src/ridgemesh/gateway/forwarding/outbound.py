@@ -99,10 +99,13 @@ class OutboundForwarder:
         for address, entry in list(self._whitelist.iterate_locals()):
             is_conceded = entry.has_outsider_contact and not entry.is_attached
             if is_conceded and (handheld := self._channel.roster.find_member(address)):
-                short_address = handheld.short_address
-                if relay := self._attachments.radio.get_working_relay(short_address):
-                    listing = Packet(PacketKind.ATTACH, relay, UPLINK_ADDRESS, short_address.to_bytes(2))
-                    self.receive_radio_packet(listing, now_s)
+                self.claim_handheld(handheld.short_address, now_s)
+
+    def claim_handheld(self, short_address: int, now_s: float) -> None:
+        """Attach the handheld as if its relay had listed it, provided that its route works."""
+        if relay := self._attachments.radio.get_working_relay(short_address):
+            listing = Packet(PacketKind.ATTACH, relay, UPLINK_ADDRESS, short_address.to_bytes(2))
+            self.receive_radio_packet(listing, now_s)
 
     def receive_hand_off(self, packet: Packet, now_s: float) -> bool:
         """Forward a `packet` from another gateway's radio. Return False if this one lacks its state too."""

@@ -6,6 +6,9 @@ handheld until one of them sends the age of its observation: when it comes onlin
 
 A relay that joins a tree lists its handhelds, some of which may have left unheard. Such a claim fails if the
 server reaches the handheld through another relay.
+
+A packet that another gateway has relayed can arrive after that one's uplink has returned. The claim to that
+gateway therefore names it as the listing relay, and fails if it is a root with a route to the handheld.
 """
 
 import math
@@ -99,7 +102,8 @@ class Attachments:
             self._schedule_observation(entry, now_s)
         entry.is_attached = entry.is_heard = True
         mention = Mention(EntryKind.LOCAL, handheld.address, entry)
-        age_s = _LISTED_AGE_S if listing_relay else 0
+        route_gateways = list(filter(self._channel.is_gateway, self.radio.list_route(short_address)[1:]))
+        age_s = _LISTED_AGE_S if listing_relay or route_gateways else 0
         claim = AttachmentBatch([Observation(short_address, age_s)], listing_relay=listing_relay)
         try:
             self._whitelist.record_mentions([mention], None, packet.is_emergency, now_s)
@@ -107,17 +111,29 @@ class Attachments:
             self._unlisted_ticks = LOCAL_LIFETIME_TICKS
             is_update = packet.kind == PacketKind.ATTACH
             recipients = self._list_all_members() if is_update else self._channel.list_adjacent_gateways()
-            self._send_batch(recipients, claim, now_s)
+            self._send_claim(recipients, claim, route_gateways, now_s)
             raise
         cache.remove_attribute(HandheldAttribute.UNANSWERED_MESSAGE, short_address)
         cache.set_time(HandheldAttribute.OBSERVATION, short_address, now_s - age_s)
         if is_claim or packet.kind == PacketKind.ATTACH:
             cache.remove_attribute(HandheldAttribute.SERVING_GATEWAY, short_address)
-            self._send_batch(self._channel.list_adjacent_gateways(), claim, now_s)
+            self._send_claim(self._channel.list_adjacent_gateways(), claim, route_gateways, now_s)
         reports_contact = (packet.kind, packet.payload) == (PacketKind.ATTACH, 2 * short_address.to_bytes(2))
         if reports_contact and not entry.has_outsider_contact:
             self.record_outsider_contact(handheld, entry, False, now_s)
         return entry
+
+    def _send_claim(
+        self, recipients: list[int], claim: AttachmentBatch, route_gateways: list[int], now_s: float
+    ) -> None:
+        for gateway in route_gateways:
+            self._send_batch([gateway], claim._replace(listing_relay=gateway), now_s)
+        self._send_batch([peer for peer in recipients if peer not in route_gateways], claim, now_s)
+
+    def is_outdated_claim(self, handheld: int, batch: AttachmentBatch) -> bool:
+        """Return whether a peer has heard `handheld` through this radio, which has since become a root."""
+        is_relayed_here = batch.listing_relay == self._channel.own_short_address
+        return is_relayed_here and not self.radio.parent and self.radio.get_working_relay(handheld) != 0
 
     def record_transmitted_message(self, handheld: int, entry: LocalEntry, now_s: float) -> None:
         """If the message is a retry, have any gateway that has heard `handheld` since correct this one."""
@@ -235,7 +251,8 @@ class Attachments:
         for observation in batch.observations:
             handheld, entry = observation.handheld, self.get_entry(observation.handheld)
             shares_handheld |= entry is not None
-            if entry and entry.is_attached and is_online and self._has_other_relay(handheld, batch):
+            has_own_route = self.is_outdated_claim(handheld, batch) or self._has_other_relay(handheld, batch)
+            if entry and entry.is_attached and is_online and has_own_route:
                 self._cache.set_time(HandheldAttribute.OBSERVATION, handheld, now_s)
             if entry is None:
                 if (
@@ -264,7 +281,8 @@ class Attachments:
 
     def _has_other_relay(self, handheld: int, batch: AttachmentBatch) -> bool:
         relay = batch.listing_relay
-        return relay != 0 and self.radio.get_working_relay(handheld) not in (0, relay)
+        is_listing = relay not in (0, self._channel.own_short_address)
+        return is_listing and self.radio.get_working_relay(handheld) not in (0, relay)
 
     def _is_superseded(self, entry: LocalEntry, peer: int, observation: Observation, now_s: float) -> bool:
         difference_s = self._get_age_s(observation.handheld, entry, now_s) - observation.age_s
