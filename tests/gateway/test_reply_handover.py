@@ -63,7 +63,7 @@ def test_reply_follows_a_returned_gateway_that_had_joined_through_a_relay(delay_
 
 
 def assert_relayed_update_moves_no_handheld(delay_s, seed, lower_relays=()):
-    """gateway0 relays the handheld's update to gateway1, and its own uplink returns `delay_s` after joining."""
+    """gateway0 relays the handheld's update to gateway1, and its uplink returns `delay_s` after joining."""
     links = create_chain("handheld0", *lower_relays, "gateway0", "relay1", "relay2", "relay3", "gateway1")
     simulation = create_simulation(seed, links=links, backbone={"announces_per_s": 0.1}, outsider_count=1)
     (handheld,), (outsider,), (near, far) = simulation.handhelds, simulation.outsiders, simulation.gateways
