@@ -1,6 +1,8 @@
 """What only a revoked coordinator has proven reaches the others, from its senders."""
 
+import math
 from random import Random
+from unittest.mock import patch
 
 import pytest
 from support.command import create_command_district, raise_alert, set_disk_failing, submit_message
@@ -8,6 +10,7 @@ from support.membership import ignore_revocation, revoke_node
 from support.simulation import call_node
 
 from ridgemesh.core.payloads import COMMAND_ADDRESS
+from ridgemesh.crypto.roster import Roster
 from ridgemesh.incident.archive import remove_positions
 from ridgemesh.incident.sos import SosService
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, Location, Marker, MarkerKind
@@ -111,7 +114,20 @@ def test_history_that_a_peer_has_fetched_costs_few_packets(rig, is_archived):
     assert len(read_inbox(rig.night)) == (2 if is_archived else 13)
 
 
-def test_brief_overlap_does_not_hide_the_earlier_messages(rig):
+@pytest.mark.parametrize(
+    "interval_s",
+    [
+        0,
+        pytest.param(
+            310,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the scan ends at the overlap"
+            ),
+        ),
+    ],
+    ids=["brief", "peer_that_never_caught_up"],
+)
+def test_overlap_without_a_fetch_does_not_hide_the_earlier_messages(rig, interval_s):
     rig.deliver_message("Glove found")
     rig.simulation.restart_node(rig.night)
     rig.night.node.replica.receive_datagram = lambda *arguments: None
@@ -119,11 +135,22 @@ def test_brief_overlap_does_not_hide_the_earlier_messages(rig):
     rig.simulation.advance_time(10)
     for index in range(4):
         rig.deliver_message(f"Segment {index} clear")
+        rig.simulation.advance_time(interval_s)
     assert len(read_inbox(rig.night)) == 4
     rig.simulation.crash_node(rig.night)
     rig.replace_coordinator(rig.day, rig.night)
     rig.simulation.advance_time(600)
     assert len(read_inbox(rig.night)) == 5
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no member has the message")
+def test_message_of_a_sender_that_stays_off_reaches_the_successor(rig):
+    rig.deliver_message("Glove found")
+    rig.simulation.crash_node(rig.handheld)
+    rig.replace_coordinator(rig.day, rig.night)
+    rig.simulation.restart_node(rig.day)
+    rig.simulation.advance_time(600)
+    assert rig.night.list_inbox_contents() == ["Glove found"]
 
 
 def test_message_survives_the_revocation_of_the_successor_too():
@@ -138,8 +165,15 @@ def test_message_survives_the_revocation_of_the_successor_too():
         assert successor.list_inbox_contents() == ["Glove found"]
 
 
-@pytest.mark.parametrize("state", ["cancelled", "closed"])
-def test_sos_that_has_ended_arrives_as_ended(rig, state):
+@pytest.mark.parametrize(
+    ("state", "is_old", "first_state"),
+    [("cancelled", False, "cancelled"), ("closed", True, "closed"), ("closed", False, "open")],
+)
+def test_ended_sos_arrives_as_ended_unless_a_thief_may_have_closed_it(
+    rig, monkeypatch, state, is_old, first_state
+):
+    if is_old:
+        monkeypatch.setattr("ridgemesh.incident.handover.ALARM_AGE_S_MAX", 0)
     notice_id = raise_alert(rig.simulation, rig.handheld)
     if state == "closed":
         call_node(rig.day, SosService(rig.day.node.messenger).close_alert, notice_id)
@@ -153,9 +187,12 @@ def test_sos_that_has_ended_arrives_as_ended(rig, state):
     for _ in range(600):
         rig.simulation.advance_time(1)
         states |= {alert.state for alert in service.list_alerts()}
-    assert states == {state}
+    assert states == {first_state}
+    call_node(rig.night, service.acknowledge_alert, notice_id)
+    rig.simulation.wait_until(lambda: service.get_alert(notice_id).state == state)
 
 
+@pytest.mark.slow
 def test_full_disks_only_delay_the_message(rig):
     rig.deliver_message("Glove found")
     rig.replace_coordinator(rig.day, rig.night)
@@ -164,8 +201,7 @@ def test_full_disks_only_delay_the_message(rig):
     assert 0 < rig.count_packets(1200) < 20
     set_disk_failing(rig.night, False)
     rig.simulation.wait_until(lambda: rig.night.list_inbox_contents() == ["Glove found"], 3600)
-    rig.simulation.advance_time(900)
-    assert rig.count_packets(900) == 0
+    rig.simulation.wait_until(lambda: rig.handheld.node.messenger._handover.timer_s == math.inf, 3600)
 
 
 def test_revoked_coordinator_cannot_answer_for_its_peer(rig):
@@ -179,3 +215,12 @@ def test_revoked_coordinator_cannot_answer_for_its_peer(rig):
         rig.simulation.advance_time(10)
     rig.simulation.restart_node(rig.night)
     rig.simulation.wait_until(lambda: rig.night.list_inbox_contents() == ["Glove found"], 900)
+
+
+@pytest.mark.parametrize(("busy_share", "interval_s"), [(0, 1200), (0.2, 4800)])
+def test_handhelds_of_a_large_roster_share_the_airtime(rig, busy_share, interval_s):
+    with (
+        patch.object(Roster, "list_short_addresses", return_value=range(600)),
+        patch.object(type(rig.handheld.node.radio), "busy_share", busy_share),
+    ):
+        assert interval_s / 2 <= rig.handheld.node.messenger._handover._draw_delay_s() <= interval_s * 1.5

@@ -132,6 +132,10 @@ class Endpoint:
     def congestion_level(self):
         return 0
 
+    @property
+    def busy_share(self):
+        return 0
+
     def get_retry_timeout_s(self, destination):
         return 0
 

@@ -17,6 +17,7 @@ from ridgemesh.crypto.envelope import Label
 from ridgemesh.crypto.identity import verify_signature
 from ridgemesh.crypto.proof import compute_message_id, get_proof_reference, get_signed_bytes, parse_proof
 from ridgemesh.crypto.roster import Member, Role
+from ridgemesh.incident.log import ALARM_AGE_S_MAX
 from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.delivery.fragments import AttemptPlanner
 from ridgemesh.messaging.delivery.member_sender import MemberSender
@@ -31,18 +32,27 @@ from ridgemesh.messaging.delivery.records import (
     encode_record,
     parse_message_record,
 )
-from ridgemesh.messaging.model import COMMAND_RECIPIENT, Notice, NoticeKind, OutboxMessage, is_position_report
+from ridgemesh.messaging.model import (
+    COMMAND_RECIPIENT,
+    Notice,
+    NoticeKind,
+    OutboxMessage,
+    get_notice,
+    is_position_report,
+)
 from ridgemesh.messaging.store.handover import (
     find_proven_message,
     list_command_signers,
     lower_cursor,
     read_cursor,
 )
+from ridgemesh.messaging.store.notices import list_received_copies, list_sent_copies
 
 # Peers that have this many consecutive messages, proven over this long, have also fetched the earlier ones.
 _REPLICATED_COUNT, _REPLICATED_DURATION_S = 3, 600.0
-_INTERVAL_S = 15.0  # After a message that `command` lacked.
-_INTERVAL_PER_HANDHELD_S = 2.0  # After any other, which limits a district to 1,800 queries an hour.
+_INTERVAL_S = 15.0  # The least between two messages.
+_INTERVAL_PER_HANDHELD_S, _QUIET_INTERVAL_PER_HANDHELD_S = 8.0, 2.0
+_QUIET_BUSY_SHARE = 0.08
 _BACKOFF_EXPONENT_MAX = 5
 _CONGESTION_LEVEL_MAX = 0.5
 
@@ -119,19 +129,19 @@ class HandoverSender:
         with suppress(StorageError):
             self._start_scans()
         if self.timer_s == math.inf and (self._scans or self._is_roster_new):
-            self.timer_s = now_s + self._draw_delay_s(is_missing=False)
+            self.timer_s = now_s + self._draw_delay_s()
 
     def handle_timer(self, now_s: float) -> None:
         if now_s < self.timer_s:
             return
         context = self._context
-        self.timer_s = now_s + self._draw_delay_s(is_missing=True)
+        self.timer_s = now_s + self._draw_delay_s()
         with suppress(StorageError):
             self._start_scans()
             self._exchange = self._exchange or self._start_exchange()
             if self._exchange is None or context.is_own_device_revoked():
                 self.timer_s = math.inf
-            elif self._can_send(now_s):
+            elif self._can_send():
                 self._send_attempt(self._exchange, now_s)
 
     def receive_status(self, sender: Member, status: FragmentStatusRecord, now_s: float) -> None:
@@ -207,27 +217,26 @@ class HandoverSender:
         planner = AttemptPlanner(sent_id[:ID_PREFIX_BYTES], plaintext, False, self._round_number)
         return _Exchange(message, salt, sent_id, planner)
 
-    def _can_send(self, now_s: float) -> bool:
+    def _can_send(self) -> bool:
         """Pending messages go first, and so does the traffic of other nodes."""
         context = self._context
         return (
-            context.network.congestion_level <= _CONGESTION_LEVEL_MAX
+            context.network.has_uplink  # Unlike `can_reach`, it solicits no beacon.
+            and context.network.congestion_level <= _CONGESTION_LEVEL_MAX
             and bool(context.list_other_coordinators())
             and not context.store.has_pending_message(COMMAND_RECIPIENT, math.inf)
-            and context.network.can_reach(COMMAND_ADDRESS, now_s)
         )
 
     def _send_attempt(self, exchange: _Exchange, now_s: float) -> None:
         context, content = self._context, exchange.message.content
-        if exchange.is_missing and isinstance(content, Notice) and content.kind is NoticeKind.SOS:
-            self._repeat_alert_end(content.notice_id, COMMAND_RECIPIENT, now_s)
+        is_alert = isinstance(content, Notice) and content.kind is NoticeKind.SOS
+        if exchange.is_missing and is_alert and not self._has_untrusted_closure(exchange.message):
+            self._repeat_alert_end(get_notice(exchange.message).notice_id, COMMAND_RECIPIENT, now_s)
         self._round_number = (self._round_number + 1) % ROUND_COUNT
         if exchange.is_send_due:
             records = exchange.planner.create_records(requests_ed25519=True)
-            timeout_s = _INTERVAL_S
         else:
             records = [encode_record(QueryRecord(exchange.expected_id[:ID_PREFIX_BYTES], self._round_number))]
-            timeout_s = max(_INTERVAL_S, context.network.get_retry_timeout_s(COMMAND_ADDRESS))
         salt = exchange.salt if exchange.is_missing else b""  # A query can complete a reassembly.
         header = EnvelopeHeader(salt=salt, order_keys=UNCHANGED_KEYS).encode()
         for key in self._members.command_keys.list_send_keys(self._round_number):
@@ -235,10 +244,22 @@ class HandoverSender:
                 envelope = key.encrypt_envelope(header + record, Label.DELAYED)
                 packet = Packet(PacketKind.MESSAGE, context.short_address, COMMAND_ADDRESS, envelope)
                 context.offer_packet(packet, now_s)
-        timeout_s *= 2 ** min(exchange.attempt_count // 2, _BACKOFF_EXPONENT_MAX)
+        # A new message may get a proof that does not count, so its query follows before the timeout.
+        timeout_s = context.network.get_retry_timeout_s(COMMAND_ADDRESS) / (2 if exchange.is_send_due else 1)
+        timeout_s = max(_INTERVAL_S, timeout_s) * 2 ** min(exchange.attempt_count // 2, _BACKOFF_EXPONENT_MAX)
         self.timer_s = now_s + timeout_s * context.random.uniform(1, 1.5)
         exchange.is_query_last, exchange.is_send_due = not exchange.is_send_due, False
         exchange.attempt_count += 1
+
+    def _has_untrusted_closure(self, alert: OutboxMessage) -> bool:
+        """A thief may have closed a recent SOS, so a person must see it. An acknowledgement gets its end."""
+        context, notice_id = self._context, get_notice(alert).notice_id
+        closures = list_received_copies(context.store, NoticeKind.SOS_CLOSE, notice_id)
+        return (
+            any(context.is_revoked(context.get_author(closure)) for closure in closures)
+            and not list_sent_copies(context.store, NoticeKind.SOS_CANCEL, notice_id)
+            and context.clock.estimate_age_s(alert.created_at_s, alert.clock_offset_s) <= ALARM_AGE_S_MAX
+        )
 
     def _end_exchange(self, exchange: _Exchange, is_replicated: bool, now_s: float) -> None:
         store, scan, message = self._context.store, self._scans[0], exchange.message
@@ -252,15 +273,17 @@ class HandoverSender:
             ):
                 scan.replicated_times_s.append(message.proven_at_s or 0)
         self._save_cursor(scan, message.row_id)
-        self._exchange, self.timer_s = None, now_s + self._draw_delay_s(not is_replicated)
+        self._exchange, self.timer_s = None, now_s + self._draw_delay_s()
 
     def _save_cursor(self, scan: _Scan, row_id: int) -> None:
         scan.cursor = row_id
         with suppress(StorageError):  # The next start then repeats some queries.
             lower_cursor(self._context.store, scan.counter, row_id)
 
-    def _draw_delay_s(self, is_missing: bool) -> float:
-        roster = self._context.roster
-        handheld_count = len(roster.list_short_addresses(Role.HANDHELD)) if roster and not is_missing else 0
-        interval_s = max(_INTERVAL_S, _INTERVAL_PER_HANDHELD_S * handheld_count)
-        return interval_s * self._context.random.uniform(0.5, 1.5)
+    def _draw_delay_s(self) -> float:
+        """Return the delay before the next message. Every handheld of the roster may be sending too."""
+        context = self._context
+        count = len(context.roster.list_short_addresses(Role.HANDHELD)) if context.roster else 0
+        is_quiet = context.network.busy_share < _QUIET_BUSY_SHARE
+        interval_s = count * (_QUIET_INTERVAL_PER_HANDHELD_S if is_quiet else _INTERVAL_PER_HANDHELD_S)
+        return max(_INTERVAL_S, interval_s) * context.random.uniform(0.5, 1.5)

@@ -21,6 +21,10 @@ class PacketNetwork(Protocol):
     def congestion_level(self) -> float:
         """0 on an idle channel. Each step doubles the backoff."""
 
+    @property
+    def busy_share(self) -> float:
+        """The recent share of time in which the channel was in use."""
+
     def can_reach(self, destination: int, now_s: float) -> bool: ...
 
     def send_packet(self, packet: Packet, now_s: float) -> bool:

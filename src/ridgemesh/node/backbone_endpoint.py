@@ -114,6 +114,10 @@ class BackboneEndpointNode(EndpointNode):
     def congestion_level(self) -> float:
         return 0.0
 
+    @property
+    def busy_share(self) -> float:
+        return 0.0
+
     def get_retry_timeout_s(self, destination: int) -> float:
         return 0.0
 
