@@ -15,9 +15,14 @@ outsider's reply was dropped. No entry is now created without flash.
 
 **Test:** `tests/gateway/test_flash_faults.py`. On real processes, the SOS arrived after 1 s.
 
-**Cost:** A gateway with failed flash again refuses messages to outsiders at any priority, and tells their senders. Outsiders cannot write to a handheld without
-an entry. If the gateway restarts, members' packets for such a handheld wait until it is heard again.
+**Cost:** If the gateway restarts, members' packets for a handheld without an entry wait until it is heard again. Outsiders cannot write to such a handheld.
 
-**Open:** The refusal of an emergency to an outsider. For a lone gateway, no fix exists: the reply must be admitted after a restart, and nothing else survives one.
-With peers, their replicas could replace the flash. That was not built. The catch-up after a restart, the handheld's announce and part of each remote entry all use the gateway's own flash,
-and the wait for the peers would have to end in a refusal instead of after 1 s. `test_emergency_to_an_outsider_passes_failed_flash_while_peers_can_store_its_entry` is a strict expected failure.
+**Remainder in 0.5.0:** The gateway refused messages to outsiders at any priority.
+
+**Second fix:** For an emergency to an outsider, a peer's replica replaces the flash. The entries are kept in memory, and the packet leaves only if a peer has acknowledged them.
+Otherwise the handheld gets the refusal as before. The catch-up after a restart already worked without flash. The requester of a path and the handheld's announce were only on flash,
+so the last of each that the flash refused now stays in memory. A handheld with a contact may also accept a link, which no restart preserves anyway.
+On real processes with a file size limit, the emergency was proven, and a reply that was sent once arrived after the gateway had been killed. With 0.5.0 there was no proof after 120 s.
+
+**Limits:** Routine messages are still refused. So is an emergency if no peer answers within 1 s. For a lone gateway no fix exists, because the reply must be admitted after a restart,
+and nothing else survives one. `test_failed_flash_leaves_no_entry_that_a_restart_would_lose` requires that refusal. If the gateway restarts while its replicas are unreachable, it lacks the entries until they answer.

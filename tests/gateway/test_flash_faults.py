@@ -4,11 +4,11 @@ from contextlib import closing
 from random import Random
 
 import pytest
-from support.gateway_rig import COORDINATOR, Rig
+from support.gateway_rig import COORDINATOR, Rig, create_attached_rig
 from support.simulation import create_chain, create_simulation
 from support.traffic import assert_delivered, assert_two_way_contact
 
-from ridgemesh.core.payloads import OutboundData
+from ridgemesh.core.payloads import LinkAccept, OutboundData, Refusal, RefusalReason
 from ridgemesh.core.ports import FLASH_SIZE_BYTES
 from ridgemesh.core.radio_packet import Packet, PacketKind
 from ridgemesh.daemon.flash import FileFlash
@@ -37,10 +37,59 @@ def test_handheld_prefers_a_distant_gateway_to_one_with_failed_flash():
     assert_delivered(simulation, simulation.handhelds[0], simulation.outsiders[0])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an entry needs the gateway's own flash")
 def test_emergency_to_an_outsider_passes_failed_flash_while_peers_can_store_its_entry():
     simulation = start_district_with_failed_flash(gateway_count=3, outsider_count=1)
     assert_delivered(simulation, simulation.handhelds[0], simulation.outsiders[0], 600, priority="emergency")
+
+
+@pytest.mark.parametrize("has_entry", [False, True])
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_reply_to_an_emergency_is_admitted_by_the_peers_replicas(has_entry, is_restarted):
+    simulation = create_simulation(gateway_count=3, outsider_count=1, startup_s=120 if has_entry else 1)
+    gateway, handheld, outsider = simulation.gateways[0], simulation.handhelds[0], simulation.outsiders[0]
+    gateway.host.flash.is_failing = True
+    simulation.advance_time(TICK_S + 100)
+    assert_delivered(simulation, handheld, outsider, 120, priority="emergency")
+    simulation.wait_until(outsider.list_inbox_contents)
+    if is_restarted:
+        simulation.crash_node(gateway)
+        simulation.restart_node(gateway)
+        simulation.advance_time(60)
+    outsider.send_text(handheld.address, "reply")
+    simulation.advance_time(3)
+    simulation.crash_node(outsider)  # It sends no retry.
+    simulation.wait_until(handheld.list_inbox_contents, 60)
+    tables = gateway.get_node_status()["whitelist"]
+    assert [table["count"] for table in tables.values()] == [1, 1, 1, 0]
+
+
+def test_emergency_to_an_outsider_is_refused_until_a_peer_has_stored_its_entry():
+    rig = Rig(gateway_count=2)
+    (gateway, peer), handheld, outsider = rig.gateways, rig.handhelds[0], rig.random.randbytes(16)
+    gateway.flash.is_failing = peer.flash.is_failing = True
+    for delay_s in 2, 10, 10:  # The peer is suspected after 5 s, and the packet is a repetition.
+        gateway.deliver_payload(handheld, OutboundData(outsider, bytes(96)), is_emergency=True)
+        rig.advance_time(delay_s)
+    assert outsider not in [packet.destination for packet in gateway.sent_packets]
+    assert [refusal.reason for refusal in gateway.list_payloads(Refusal)] == 3 * [
+        RefusalReason.STORAGE_FAILED
+    ]
+    peer.flash.is_failing = False
+    for body in b"1" * 96, b"2" * 96:  # The acknowledgement of the first ends the suspicion.
+        gateway.deliver_payload(handheld, OutboundData(outsider, body), is_emergency=True)
+        rig.advance_time(10)
+    assert (outsider, b"2" * 96) in [(packet.destination, packet.body) for packet in gateway.sent_packets]
+
+
+@pytest.mark.parametrize("has_contact", [False, True])
+def test_contact_can_reply_over_a_link_despite_failed_flash(has_contact):
+    rig, gateway, handheld = create_attached_rig(gateway_count=1)
+    if has_contact:
+        gateway.deliver_payload(handheld, OutboundData(rig.random.randbytes(16), bytes(96)))
+    gateway.flash.is_failing = True
+    gateway.deliver_payload(handheld, LinkAccept(link_id := rig.random.randbytes(16), bytes(96)))
+    rig.advance_time(2)
+    assert any(packet.destination == link_id for packet in gateway.sent_packets) == has_contact
 
 
 def test_failed_flash_leaves_no_entry_that_a_restart_would_lose():

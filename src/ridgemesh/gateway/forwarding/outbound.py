@@ -26,7 +26,7 @@ from ridgemesh.gateway.peers.messages import MEMBER_KINDS
 from ridgemesh.gateway.peers.replication import Replicator
 from ridgemesh.gateway.peers.routing import DeliveryRouter
 from ridgemesh.gateway.whitelist.entries import REPLY_LIFETIME_TICKS, EntryKind, LocalEntry, ReplyEntry
-from ridgemesh.gateway.whitelist.tables import Mention, MentionRefusedError, Whitelist
+from ridgemesh.gateway.whitelist.tables import STORAGE_RETRY_S, Mention, MentionRefusedError, Whitelist
 from ridgemesh.radio.translation import create_backbone_packet, create_link_packet
 from ridgemesh.radio.wire.addresses import parse_addresses
 
@@ -128,10 +128,10 @@ class OutboundForwarder:
                 self._send_refusal(packet, error, now_s)
 
     def release_held_packets(self, now_s: float) -> None:
-        while (packet := self.hold_queue.pop_packet(self._replicator.is_replicated, now_s)) is not None:
+        while (held := self.hold_queue.pop_packet(self._replicator.is_replicated, now_s)) is not None:
             # Meanwhile, its prefix can have become ambiguous or its recipient can have been revoked.
             with suppress(MentionRefusedError, MalformedPacketError):
-                self._send_packet(packet, now_s)
+                self._send_if_durable(*held, now_s)
 
     def report_lost_packet(self, reply_address: bytes, now_s: float) -> None:
         """Tell the handheld that awaits a proof or link traffic at `reply_address`, if there is one."""
@@ -249,13 +249,34 @@ class OutboundForwarder:
         # The roster bounds members' addresses. Strangers cause accepted links, which have their own limit.
         has_quota = is_contact or packet.kind == PacketKind.GATEWAY_CONTROL
         quota_address = handheld.address if has_quota else None
-        has_new_entry = self._whitelist.record_mentions(mentions, quota_address, packet.is_emergency, now_s)
+        # A contact may reply over a link, which ends with the connection and so need not survive a restart.
+        is_reply_link = isinstance(payload, payloads.LinkAccept) and bool(entry.has_outsider_contact)
+        is_flash_optional = is_reply_link or self._attachments.is_flash_optional(packet)
+        has_new_entry = self._whitelist.record_mentions(
+            mentions, quota_address, packet.is_emergency, now_s, is_flash_optional
+        )
         if (
             has_new_entry
             and self._is_online()
             and not self._replicator.is_replicated(self._replicator.sequence)
         ):
             return self.hold_queue.append_packet(packet, self._replicator.sequence, now_s)
+        return self._send_if_durable(packet, self._replicator.sequence, now_s)
+
+    def _send_if_durable(self, packet: Packet, sequence: int, now_s: float) -> bool:
+        """Refuse a contact that neither flash nor a replica has, because a restart would lose its reply."""
+        if (
+            packet.is_emergency
+            and self._whitelist.needs_replica
+            and not self._replicator.has_replica(sequence)
+        ):
+            payload = self._parse_payload(packet)
+            if isinstance(payload, payloads.OutboundData | payloads.OutboundLinkRequest):
+                reason = payloads.RefusalReason.STORAGE_FAILED
+                self._send_refusal(
+                    packet, MentionRefusedError(reason, STORAGE_RETRY_S, payload.address), now_s
+                )
+                return True
         return self._send_packet(packet, now_s)
 
     def _request_link_closes(self, now_s: float) -> None:

@@ -74,19 +74,24 @@ class AnnounceStore:
         self._read_presigned = read_presigned
         self.written_bytes = 0
         self._flash = flash
+        self._unstored: tuple[bytes, StoredAnnounce] | None = None  # The last one that the flash refused.
 
     def load_announce(self, member: Member) -> StoredAnnounce | None:
+        unstored = self._unstored[1] if self._unstored and self._unstored[0] == member.address else None
         with suppress(StorageError):
-            return self._find_slot(member)[1]
-        return None
+            return max(filter(None, (self._find_slot(member)[1], unstored)), default=None)
+        return unstored
 
     def save_announce(self, member: Member, announce: StoredAnnounce) -> None:
         """Store the verified `announce`, unless the stored one is at least as new."""
-        with suppress(StorageError):
+        try:
             offset, stored = self._find_slot(member)
             if stored is None or stored < announce:
                 self._flash.write(offset, append_checksum(_SLOT.pack(member.address, *announce)))
                 self.written_bytes += _SLOT_BYTES
+        except StorageError:
+            if not announce.is_presigned:  # Every sweep would replace it with that of another handheld.
+                self._unstored = member.address, max(announce, self.load_announce(member) or announce)
 
     def save_presigned_announce(self, member: Member) -> None:
         """Store the announce from `presign_announces`, if it is valid and no other is stored."""

@@ -15,7 +15,7 @@ import math
 from collections.abc import Iterable
 
 from ridgemesh.backbone.member_channel import MessageType
-from ridgemesh.core.radio_packet import Packet, PacketKind
+from ridgemesh.core.radio_packet import Packet, PacketKind, is_for_outsider
 from ridgemesh.crypto.roster import Member, Role
 from ridgemesh.gateway.peers.channel import PeerChannel
 from ridgemesh.gateway.peers.messages import RECENT_OBSERVATION_S, AttachmentBatch, Observation
@@ -67,6 +67,15 @@ class Attachments:
             and not self.get_entry(handheld)
         )
 
+    def is_flash_optional(self, packet: Packet) -> bool:
+        """Return whether a peer's replica may replace failed flash for the entries of `packet`."""
+        return (
+            packet.is_emergency
+            and is_for_outsider(packet.kind, packet.destination)
+            and self._channel.session.is_ready
+            and bool(self._channel.list_peers())
+        )
+
     def advance_tick(self, now_s: float) -> None:
         self._unlisted_ticks = max(self._unlisted_ticks - 1, 0)
         self.expire_outsider_contacts(now_s)
@@ -106,7 +115,9 @@ class Attachments:
         age_s = _LISTED_AGE_S if listing_relay or route_gateways else 0
         claim = AttachmentBatch([Observation(short_address, age_s)], listing_relay=listing_relay)
         try:
-            self._whitelist.record_mentions([mention], None, packet.is_emergency, now_s)
+            self._whitelist.record_mentions(
+                [mention], None, packet.is_emergency, now_s, self.is_flash_optional(packet)
+            )
         except MentionRefusedError:
             self._unlisted_ticks = LOCAL_LIFETIME_TICKS
             is_update = packet.kind == PacketKind.ATTACH

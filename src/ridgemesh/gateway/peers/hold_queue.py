@@ -67,8 +67,8 @@ class HoldQueue:
         self._store_with_copies(held_items, self.load_deliveries())
         return True
 
-    def pop_packet(self, is_replicated: Callable[[int], bool], now_s: float) -> Packet | None:
-        """Remove and return the oldest packet if its entries are replicated or its timeout has passed."""
+    def pop_packet(self, is_replicated: Callable[[int], bool], now_s: float) -> tuple[Packet, int] | None:
+        """Remove and return the oldest packet and its sequence, once that is replicated or has timed out."""
         if self._deadline_s == math.inf:
             return None
         items = self._load_items()
@@ -77,7 +77,7 @@ class HoldQueue:
             return None
         items.remove(item)
         self._store_items(items)
-        return parse_radio_packet(item.data)
+        return parse_radio_packet(item.data), item.sequence
 
     def load_deliveries(self) -> list[PendingDelivery]:
         return [_parse_copy(item) for item in self._load_items() if not item.awaits_replication]

@@ -114,6 +114,10 @@ class Replicator:
         recipients = _select_recipients(self._load_successors())
         return all(peer.is_suspected or peer.acknowledged_sequence >= sequence for peer in recipients)
 
+    def has_replica(self, sequence: int) -> bool:
+        """Return whether any successor has acknowledged `sequence`."""
+        return any(peer.acknowledged_sequence >= sequence for peer in self._load_successors())
+
     def receive_message(self, peer: int, message_type: int, content: bytes, now_s: float) -> None:
         """Handle a replication message. Raises `StorageError`, with no reply, if the flash fails."""
         if message_type == MessageType.REPLICATE:

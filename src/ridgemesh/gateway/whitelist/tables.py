@@ -47,6 +47,7 @@ _CAPACITY_PERCENT_MAX = 140
 _CAPACITY_PERCENT_MIN = 4
 # A local entry's lease is rewritten once it has aged by this much, so at most once an hour.
 LOCAL_REFRESH_TICKS = 12
+STORAGE_RETRY_S = TICK_S / 5
 
 
 class MentionRefusedError(Exception):
@@ -109,6 +110,8 @@ class Whitelist:
         self.next_tick_s = now_s + TICK_S
         self.storage_error_count = 0
         self.has_flash_failed = False  # Flash may lack entries until a tick has written them all.
+        self.needs_replica = False  # The last new entries are in memory without being on flash.
+        self._unstored_request = b"", 0  # The key and handheld of the last path request that flash lacks.
         self.restored_claim_count = 0  # Handhelds that a stored record, and not the radio, has attached.
         self._journal = journal
         self._own_short_address = own_short_address
@@ -174,18 +177,24 @@ class Whitelist:
         ]
 
     def record_mentions(
-        self, mentions: Sequence[Mention], quota_address: bytes | None, is_emergency: bool, now_s: float
+        self,
+        mentions: Sequence[Mention],
+        quota_address: bytes | None,
+        is_emergency: bool,
+        now_s: float,
+        is_flash_optional: bool = False,
     ) -> bool:
         """Store all of `mentions`, or none and raise `MentionRefusedError`. Return whether any is new.
 
         New entries count against the quota of the handheld at `quota_address`.
+        With `is_flash_optional`, a failed write sets `needs_replica` instead of raising.
         """
         new_kinds = [kind for kind, key, _ in mentions if self.tables[kind].get_value(key) is None]
         for kind in new_kinds:
             self._check_capacity(kind, mentions[0].key, is_emergency, now_s)
         if new_kinds and quota_address is not None:
             self._charge_quota(quota_address, new_kinds, mentions[0].key, is_emergency, now_s)
-        self._store_mentions(mentions, bool(new_kinds), now_s)
+        self._store_mentions(mentions, bool(new_kinds), now_s, is_flash_optional)
         return bool(new_kinds)
 
     def update_entry(self, kind: EntryKind, key: bytes, entry: LocalEntry | ReplyEntry, now_s: float) -> None:
@@ -250,7 +259,13 @@ class Whitelist:
             raise MentionRefusedError(RefusalReason.QUOTA_EXCEEDED, self.next_tick_s - now_s, key)
         self.update_entry(EntryKind.LOCAL, address, entry, now_s)
 
-    def _store_mentions(self, mentions: Sequence[Mention], is_flash_required: bool, now_s: float) -> None:
+    def _store_mentions(
+        self,
+        mentions: Sequence[Mention],
+        is_flash_required: bool,
+        now_s: float,
+        is_flash_optional: bool = False,
+    ) -> None:
         values = [(kind, key, entry.encode()) for kind, key, entry in mentions]
         records = []
         for kind, key, value in values:
@@ -262,8 +277,15 @@ class Whitelist:
                     0,
                     current.attributes,
                 )
-        if not self._write_records(records) and is_flash_required:
-            raise MentionRefusedError(RefusalReason.STORAGE_FAILED, TICK_S / 5, mentions[0].key)
+        is_written = self._write_records(records)
+        if is_flash_required:
+            if not (is_written or is_flash_optional):
+                raise MentionRefusedError(RefusalReason.STORAGE_FAILED, STORAGE_RETRY_S, mentions[0].key)
+            self.needs_replica = not is_written
+            for record in records:
+                is_request = record.kind == EntryKind.REMOTE and record.attributes != 0
+                if is_request and (not is_written or record.key == self._unstored_request[0]):
+                    self._unstored_request = record.key, record.attributes
         for kind, key, value in values:
             if value & LAYOUTS[kind].lifetime_max:
                 self._store_value(kind, key, value)
@@ -281,6 +303,9 @@ class Whitelist:
         if kind != EntryKind.REMOTE or not value & PENDING_REQUEST_FLAG:
             return value
         entry = ReplyEntry(value & REPLY_LIFETIME_TICKS)
+        if key == self._unstored_request[0]:
+            entry.handheld = self._unstored_request[1]
+            return entry.encode()
         try:
             entry.handheld = self._journal.read_own_attributes(kind, key)
         except StorageError:
