@@ -35,8 +35,15 @@ An order also once failed 41 s late. The expiry followed the earlier of the two 
 It now keeps such a message, without sending it, until it has had a route for 15 s or its lifetime by the steady clock ends. `test_mesh_clock_decides_however_late_it_is_heard` fails at eb9421f in its four cases of a corrected clock.
 It is simulated, and the case was not run on real processes. The cost is that a message which did expire is reported as failed only then.
 
-**Still open.** A coordinator whose clock stopped without power sends an expired order if no gateway has told it the mesh time yet (`test_coordinator_whose_clock_stopped_sends_no_expired_order_when_a_gateway_returns`, an expected failure).
-That information comes later. Waiting for it was not built: a gateway that has just started answers in a timebase of its own, so the coordinator could not tell when to stop waiting, and would delay valid orders.
+**A coordinator that reaches its hub before any gateway.** It took the hub for a route. With a stopped clock it sent an expired order when a gateway returned, and with a corrected one it failed a valid order.
+Waiting had been rejected because a gateway that has just started answers in a timebase of its own, so that nothing seemed to end the wait. But a handheld is reachable only through a gateway, so the wait for the first one is free.
+The coordinator now holds its own messages to handhelds from before the boot until it has measured the downtime, or for 15 s after the first message from any gateway, whom it then asks at once. An SOS and its updates never wait.
+`test_coordinator_whose_clock_stopped_sends_no_expired_order_when_a_gateway_returns` and one case of `test_mesh_clock_decides_for_a_coordinator_that_reaches_its_hub_first` fail with 0.5.0.
+On real processes, 0.5.0 delivered the expired order and this version failed it. A valid one was delivered 6 s after the gateway's return.
+If no gateway has kept the timebase, such a message and later ones of its priority to that handheld are up to 16 s late.
+
+**Still open.** A message to another coordinator or an outsider needs no gateway, so it waits for none: the wait could last its whole lifetime. A stopped clock can still send it after its expiry
+(`test_coordinator_whose_clock_stopped_sends_a_peer_no_expired_text_without_a_gateway`, an expected failure).
 
 **Where no fix exists.** A node that heard no clock before its shutdown, or only a timebase that has ended, has the same disk and the same inputs after two hours without power as after a correction by two hours.
 It fails the message, because a reported failure does less harm than an order from last week. `test_clock_correction_during_a_reboot_is_no_downtime` is that case, and an expected failure.

@@ -52,6 +52,7 @@ class SteadyClock:
         self._boot_start_s = -math.inf  # The steady time of the node's first start after the boot.
         self._mesh_offsets_s: MeshOffsets = {}
         self._are_offsets_saved = False
+        self.gateway_heard_s = math.inf  # The steady time at which a coordinator's process first heard one.
         self._gps_offset_s = -math.inf  # The time of the GPS receiver minus the steady time.
         if host is None:
             return

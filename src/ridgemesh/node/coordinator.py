@@ -238,7 +238,20 @@ class CoordinatorNode(BackboneEndpointNode):
         else:
             super()._receive_data(body, now_s)
 
+    def _record_first_gateway(self, message: Message, now_s: float) -> None:
+        """Messages from before the boot wait for this, and then briefly for the mesh time."""
+        clock = self.messenger.context.clock
+        if (
+            message.sender.role is Role.GATEWAY
+            and self._session.is_ready
+            and clock.gateway_heard_s == math.inf
+        ):
+            clock.gateway_heard_s = clock.get_steady_s()
+            if message.message_type != MessageType.MESH_TIME:
+                self._query_mesh_time(now_s)
+
     def _receive_message(self, message: Message, now_s: float) -> None:
+        self._record_first_gateway(message, now_s)
         if message.message_type == MessageType.HEALTH:
             for reply in self._health.receive_message(message.sender.short_address, message.content, now_s):
                 self._channel.send_message(message.sender.short_address, MessageType.HEALTH, reply, now_s)

@@ -8,6 +8,7 @@ from support.simulation import call_node, create_chain, create_simulation
 
 from ridgemesh.messaging.model import COMMAND_RECIPIENT
 from ridgemesh.messaging.store.conversations import list_conversation_messages
+from ridgemesh.node.coordinator import CoordinatorNode
 from ridgemesh.node.factory import create_node
 
 
@@ -146,7 +147,6 @@ def test_message_fails_by_the_steady_clock_if_the_mesh_is_never_heard():
     assert sender.get_status(message_id) == "failed"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the order precedes the mesh time")
 def test_coordinator_whose_clock_stopped_sends_no_expired_order_when_a_gateway_returns():
     simulation = create_district()
     sender, recipient = simulation.coordinators[0], simulation.handhelds[0]
@@ -159,5 +159,68 @@ def test_coordinator_whose_clock_stopped_sends_no_expired_order_when_a_gateway_r
     simulation.restart_node(sender)
     simulation.advance_time(130)
     set_connected(simulation, simulation.gateways[0], True)
+    simulation.advance_time(200)
+    assert recipient.list_inbox_contents() == []
+
+
+def reboot_before_the_gateway_returns(simulation, downtime_s, errors_s):
+    """Return the id of an order that its coordinator has had for 130 s since the reboot."""
+    sender, recipient = simulation.coordinators[0], simulation.handhelds[0]
+    simulation.crash_node(simulation.coordinators[1])
+    set_connected(simulation, simulation.gateways[0], False)
+    sender.host.utc_error_s, recipient.host.utc_error_s = errors_s[0], 0
+    message_id = send_text(sender, recipient, "Cross the river now", expiry_s=600)
+    simulation.crash_node(sender)
+    simulation.advance_time(downtime_s)
+    sender.host.utc_error_s = errors_s[1]
+    simulation.restart_node(sender)
+    call_node(sender, sender.node.messenger.confirm_clock, recipient.host.get_utc_s())
+    simulation.advance_time(130)
+    return message_id
+
+
+@pytest.mark.parametrize(
+    ("downtime_s", "errors_s", "expected_status"),
+    [(10, (0, 0), "delivered"), (10, (-7200, 0), "delivered"), (900, (0, 0), "failed")],
+)
+def test_mesh_clock_decides_for_a_coordinator_that_reaches_its_hub_first(
+    downtime_s, errors_s, expected_status
+):
+    simulation = create_district()
+    message_id = reboot_before_the_gateway_returns(simulation, downtime_s, errors_s)
+    set_connected(simulation, simulation.gateways[0], True)
+    simulation.advance_time(90)
+    assert simulation.coordinators[0].get_status(message_id) == expected_status
+    assert len(simulation.handhelds[0].list_inbox_contents()) == (expected_status == "delivered")
+
+
+def test_order_from_before_a_reboot_waits_only_briefly_for_a_gateway_that_tells_no_time(monkeypatch):
+    simulation = create_district()
+    monkeypatch.setattr(CoordinatorNode, "_receive_mesh_time", lambda *arguments: None)
+    reboot_before_the_gateway_returns(simulation, 10, (0, 0))
+    set_connected(simulation, simulation.gateways[0], True)
+    simulation.wait_until(lambda: simulation.gateways[0].get_node_status()["uplink"]["phase"] == "online")
+    simulation.wait_until(simulation.handhelds[0].list_inbox_contents, timeout_s=45)
+
+
+def test_order_from_before_a_reboot_fails_at_its_expiry_without_any_gateway():
+    simulation = create_district()
+    message_id = reboot_before_the_gateway_returns(simulation, 10, (0, 0))
+    simulation.advance_time(475)
+    assert simulation.coordinators[0].get_status(message_id) == "failed"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it needs no gateway, so it awaits none")
+def test_coordinator_whose_clock_stopped_sends_a_peer_no_expired_text_without_a_gateway():
+    simulation = create_district()
+    sender, recipient = simulation.coordinators
+    simulation.crash_node(recipient)
+    set_connected(simulation, simulation.gateways[0], False)
+    send_text(sender, recipient, "Take over now", expiry_s=600)
+    simulation.crash_node(sender)
+    simulation.advance_time(900)
+    sender.host.utc_error_s -= 900
+    for node in sender, recipient:
+        simulation.restart_node(node)
     simulation.advance_time(200)
     assert recipient.list_inbox_contents() == []

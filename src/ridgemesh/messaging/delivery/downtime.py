@@ -9,6 +9,7 @@ import math
 from contextlib import suppress
 
 from ridgemesh.core.errors import StorageError
+from ridgemesh.crypto.roster import Role
 from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.model import Notice, NoticeKind, OutboxMessage
 from ridgemesh.messaging.store.contacts import find_clock_lag_s
@@ -42,6 +43,24 @@ def is_downtime_measured(context: MessagingContext, message: OutboxMessage) -> b
     A message from a peer's log may only seem to predate the boot, so the mesh clock just limits its age.
     """
     return message.author is None and _measure_mesh_lifetime_s(context, message) > -math.inf
+
+
+def must_await_gateway(context: MessagingContext, message: OutboxMessage) -> bool:
+    """Return whether a coordinator holds its `message` until a gateway has had time to tell the mesh time.
+
+    A handheld is reachable only through a gateway, so the time before the first is heard costs nothing.
+    """
+    clock = context.clock
+    if context.profile.is_radio or clock.get_steady_s() >= clock.gateway_heard_s + MESH_TIME_TIMEOUT_S:
+        return False
+    if (
+        message.author
+        or _is_alert(message)
+        or not clock.awaits_mesh_time(message.created_at_s, message.clock_offset_s)
+    ):
+        return False
+    recipient = context.find_member(message.recipient)
+    return recipient is not None and recipient.role is Role.HANDHELD
 
 
 def _measure_mesh_lifetime_s(context: MessagingContext, message: OutboxMessage) -> float:

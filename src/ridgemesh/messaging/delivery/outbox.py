@@ -26,6 +26,7 @@ from ridgemesh.messaging.delivery.downtime import (
     MESH_TIME_TIMEOUT_S,
     compute_wall_lifetime_s,
     is_downtime_measured,
+    must_await_gateway,
     save_clock_lag,
 )
 from ridgemesh.messaging.delivery.flows import (
@@ -491,8 +492,9 @@ class Outbox:
 
     def _check_route(self, flow: Flow, now_s: float) -> bool:
         """Return whether `flow` may use the network now, and defer it otherwise."""
-        if not self._context.network.can_reach(flow.waiting[0].transfer.destination, now_s):
-            if flow.unreachable_since_s is None:
+        can_reach = self._context.network.can_reach(flow.waiting[0].transfer.destination, now_s)
+        if not can_reach or must_await_gateway(self._context, flow.waiting[0].message):
+            if flow.unreachable_since_s is None and not can_reach:  # Only an outage causes the jitter below.
                 flow.unreachable_since_s = now_s
             flow.waiting[0].has_awaited_route = True
             flow.defer_attempts(PendingReason.NO_ROUTE, now_s + POLL_INTERVAL_S)
@@ -605,7 +607,8 @@ class Outbox:
         if self._hold_ends_s.get(entry.flow, now_s) > now_s and entry.flow.reason is PendingReason.NO_ROUTE:
             return True  # The heap had it twice.
         had_no_route = entry.has_awaited_route
-        entry.has_awaited_route = not context.network.can_reach(entry.transfer.destination, now_s)
+        can_reach = context.network.can_reach(entry.transfer.destination, now_s)
+        entry.has_awaited_route = not can_reach or must_await_gateway(context, message)
         if not (had_no_route or entry.has_awaited_route):
             return False
         self._suspend_entry(entry, PendingReason.NO_ROUTE, now_s)
