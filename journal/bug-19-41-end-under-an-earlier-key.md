@@ -7,3 +7,4 @@
 - **Test.** `test_ended_sos_stays_ended_after_a_coordinator_is_revoked` in `tests/incident/test_sos_ends.py`.
 - **Cost.** One write of flash for each end and key.
 - **Still open** (the case `only_witness`). If no coordinator that has the end runs after the revocation, the SOS is shown as open. A copy has no signature of the sender, so a revoked coordinator can forge an equal one, and accepting it could silence a live SOS. A false alarm is the safer error: the sender answers an acknowledgement with the end.
+  A sender that is on now also [sends its cancellation again](bug-19-112-revoked-coordinator-keeps-messages.md) by itself. In `only_witness` it is off.

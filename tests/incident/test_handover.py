@@ -14,6 +14,7 @@ from ridgemesh.crypto.roster import Roster
 from ridgemesh.incident.archive import remove_positions
 from ridgemesh.incident.sos import SosService
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, Location, Marker, MarkerKind
+from ridgemesh.messaging.store.handover import list_command_signers
 from ridgemesh.messaging.store.incidents import Incident
 
 
@@ -119,7 +120,7 @@ def test_history_that_a_peer_has_fetched_costs_few_packets(rig, is_archived):
     [
         0,
         pytest.param(
-            310,
+            210,
             marks=pytest.mark.xfail(
                 strict=True, raises=AssertionError, reason="the scan ends at the overlap"
             ),
@@ -131,12 +132,13 @@ def test_overlap_without_a_fetch_does_not_hide_the_earlier_messages(rig, interva
     rig.deliver_message("Glove found")
     rig.simulation.restart_node(rig.night)
     rig.night.node.replica.receive_datagram = lambda *arguments: None
-    rig.night.node._transport._is_catching_up = lambda: True
+    rig.night.node._transport.send_packet = lambda *arguments: None  # `day` proves every message.
     rig.simulation.advance_time(10)
     for index in range(4):
         rig.deliver_message(f"Segment {index} clear")
         rig.simulation.advance_time(interval_s)
-    assert len(read_inbox(rig.night)) == 4
+    if len(read_inbox(rig.night)) != 4 or list_command_signers(rig.handheld.store) != [rig.day.address]:
+        pytest.fail("`night` must have received the messages of the overlap, and proven none")
     rig.simulation.crash_node(rig.night)
     rig.replace_coordinator(rig.day, rig.night)
     rig.simulation.advance_time(600)
