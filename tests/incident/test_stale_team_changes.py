@@ -7,6 +7,8 @@ from support.messaging import MemberNetwork
 from ridgemesh.crypto.roster import Role
 from ridgemesh.incident.assignments import list_teammates, read_assignments
 from ridgemesh.incident.team_changes import TeamService, get_assignment_status
+from ridgemesh.incident.timeline import Timeline
+from ridgemesh.messaging.store.incidents import Incident
 
 
 class TeamRig(MemberNetwork):
@@ -95,3 +97,25 @@ def test_ignored_release_is_outdated_and_can_be_repeated():
     rig.disband_team(rig.night)
     exchange_logs(rig.day, rig.night)
     assert [read_assignments(node.messenger.context) for node in rig.endpoints] == [{}] * 6
+
+
+def list_timeline_texts(rig, search):
+    address = rig.day.identity.address
+    incident = Incident(b"", "Search", 0, address, None, None, None)
+    timeline = Timeline(rig.day.database, incident, rig.roster, address, search)
+    return [event.text for event in timeline.generate_events()]
+
+
+def test_timeline_names_the_team_and_the_members_of_each_release():
+    rig = TeamRig()
+    rig.save_team(rig.day, "Dogs", [rig.charlie, rig.delta])
+    for name in "Hasty", "Dogs":
+        TeamService(rig.day.messenger).disband_team(name, rig.now_s)
+    assert sorted(list_timeline_texts(rig, "left")) == [
+        "Left the team Dogs (member-4, member-5)",
+        "Left the team Hasty (member-2, member-3)",
+    ]
+
+
+def test_timeline_search_treats_the_separators_of_a_call_sign_alike():
+    assert list_timeline_texts(TeamRig(), "Member_3") == ["Hasty (member-2, member-3) Sweep"]

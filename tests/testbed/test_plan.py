@@ -173,3 +173,30 @@ def test_unusable_elevation_file_is_named(tmp_path):
         write_file()
         with pytest.raises(InputError, match=f"dem.tif .*{expected_error}"):
             ElevationGrid([path], sites)
+
+
+@pytest.mark.slow
+def test_no_relay_is_suggested_beside_a_void(tmp_path):
+    def fill_columns(columns, value):
+        with rasterio.open(tmp_path / "dem.tif", "r+") as dataset:
+            values, dataset.nodata = dataset.read(1), -32768
+            values[:, columns] = value
+            dataset.write(values, 1)
+
+    sites = VALLEY_SITES + HANDHELDS
+    write_elevations(tmp_path / "dem.tif")
+    fill_columns(np.r_[110:114, 286:290], 1500)  # Two more ridges, so that no summit covers everything.
+    complete = read_summary(run_plan(tmp_path, sites))
+    fill_columns(np.r_[200:203], -32768)
+    suggestion = read_summary(run_plan(tmp_path, sites))["best next relay"]
+    gain_km2, expected_km2 = (
+        float(re.search(r"\+(\S+) km", text)[1]) for text in (suggestion, complete["best next relay"])
+    )
+    assert gain_km2 < 1.1 * expected_km2
+
+
+@pytest.mark.slow
+def test_one_listed_handheld_is_planned(tmp_path):
+    summary = read_summary(run_plan(tmp_path, f"{VALLEY_SITES}East,handheld,46.505,7.56\n"))
+    assert summary["no reliable route"] == "Far <i>, East"
+    assert load_scenario(tmp_path / "plan.json").get_names(Role.HANDHELD) == ["East"]

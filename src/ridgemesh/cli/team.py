@@ -23,7 +23,8 @@ def _format_team(team: TeamRecord, members: list[MemberRecord]) -> str:
     if team["assignment"]:
         lines.append(f"assignment: {escape_text(team['assignment'])}")
     for member in members:
-        if member["state"] and (member["team"] or member["call_sign"]) == team["name"]:
+        key = member["team"] or member["call_sign"], not member["team"]
+        if member["state"] and key == (team["name"], team["is_call_sign"]):
             sos = ", SOS" if member["has_sos"] else ""
             delivery = f", assignment {member['assignment_status']}" if member["assignment_status"] else ""
             lines.append(f"{format_peer(member)}: {_format_contact(member)}{sos}{delivery}")

@@ -22,6 +22,7 @@ class MemberRecord(PeerRecord):
 
 class TeamRecord(TypedDict):
     name: str
+    is_call_sign: bool  # It stands for one handheld that has no team.
     member_count: int
     heard_at_s: float | None
     state: str

@@ -11,7 +11,12 @@ from typing import NamedTuple
 from ridgemesh.crypto.roster import Member, Roster
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, GROUP_NOTICE_KINDS, NoticeKind
 from ridgemesh.messaging.store.incidents import Incident
-from ridgemesh.messaging.store.timeline import TimelineRow, generate_timeline_rows, list_team_recipients
+from ridgemesh.messaging.store.timeline import (
+    TimelineRow,
+    find_previous_team,
+    generate_timeline_rows,
+    list_team_recipients,
+)
 
 
 class TimelineEvent(NamedTuple):
@@ -46,7 +51,7 @@ class Timeline:
 
     def generate_events(self) -> Iterator[TimelineEvent]:
         """Yield the events, oldest first, in constant memory."""
-        incident, words = self.incident, _fold_text(self.search).split()
+        incident, words = self.incident, [_fold_text(word) for word in self.search.split()]
         rows = generate_timeline_rows(
             self.database,
             self.own_address,
@@ -95,8 +100,11 @@ class Timeline:
             delay_s = row.arrival_delay_s
             return "Not available" if delay_s is None else f"Coming in {delay_s // 60} minutes"
         if row.kind == NoticeKind.TEAM:
-            names = [member.call_sign for member in self._list_team_members(row)]
-            return f"{row.team} ({', '.join(names)}) {row.text}".strip() if names else "Left the team"
+            names = ", ".join(member.call_sign for member in self._list_team_members(row))
+            if row.team:
+                return f"{row.team} ({names}) {row.text}".strip()
+            team = find_previous_team(self.database, row.message_id)
+            return f"Left the team {team} ({names})" if team else "Left the team"
         return row.text or ""
 
     def _list_team_members(self, row: TimelineRow) -> list[Member]:
@@ -105,7 +113,7 @@ class Timeline:
         recipients = sorted(
             filter(None, map(roster.find_record, list_team_recipients(self.database, row.message_id)))
         )
-        if len(recipients) == len(short_addresses):
+        if len(recipients) == len(short_addresses) or not row.team:
             return recipients
         return [roster.read_record(value) for value in short_addresses if 0 < value <= len(roster)]
 
@@ -115,4 +123,5 @@ class Timeline:
 
 
 def _fold_text(text: str) -> str:
-    return "".join(c for c in unicodedata.normalize("NFKD", text.casefold()) if not unicodedata.combining(c))
+    decomposed = unicodedata.normalize("NFKD", text.casefold()).replace("-", " ").replace("_", " ")
+    return "".join(c for c in decomposed if not unicodedata.combining(c))

@@ -39,11 +39,11 @@ def resolve_address(name: str, roster: Roster | None) -> bytes:
         choices = ", ".join(f"{member.call_sign} ({member.address.hex()})" for member in matches[:5])
         raise InputError(f"call sign {name!r} is ambiguous; use one of these addresses: {choices}")
     if not matches:
-        if (
-            roster
-            and normalize_name(name) in _COMMAND_NAMES
-            and roster.list_short_addresses(Role.COORDINATOR)
-        ):
+        if roster and normalize_name(name) in _COMMAND_NAMES:
+            if not roster.list_short_addresses(Role.COORDINATOR):
+                raise InputError(
+                    f"{name!r:.80} has no address: the roster's coordinators are absent or revoked"
+                )
             return COMMAND_RECIPIENT
         similar = _list_similar_names(name, roster.list_call_signs() if roster else [])
         hint = f"; similar call signs: {', '.join(similar)}" if similar else ""

@@ -20,14 +20,17 @@ COORDINATOR_COUNT_MAX = 200
 ANTENNA_HEIGHT_M_MAX = 300
 
 METERS_PER_FOOT = 0.3048
+_ANTENNA_HEADING = "(ant|antenna|mast)(height)?{ground}(in)?{unit}{ground}"
+_GROUND = "(agl|above(the)?ground(level)?)?"
 _HEADING_PATTERNS = {
     "name": "(site|callsign)?(name)?",
     "role": "role|type",
     "lat": "lat(itude)?(deg(rees)?|dd|wgs84)?",
     "lon": "(lon|lng|long|longitude)(deg(rees)?|dd|wgs84)?",
     "position": "position|coordinates|mgrs|usng|utm",
-    "antenna": "(antenna|mast)(height)?(agl)?(m|meters|metres)?",
-    "antenna_ft": "(antenna|mast)(height)?(agl)?(ft|feet)",
+    "antenna": _ANTENNA_HEADING.format(ground=_GROUND, unit="(m|meters|metres)?"),
+    "antenna_ft": _ANTENNA_HEADING.format(ground=_GROUND, unit="(ft|feet)"),
+    "other antenna height": "(?=.*height).*(antenna|mast).*",
 }
 _HEIGHT_PATTERN = re.compile(r"(\d+(?:[.,]\d+)?) ?(m|ft|')?")
 
@@ -58,6 +61,11 @@ _FORMAT = TableFormat(
 
 def _parse_antenna_height_m(cells: dict[str, str], role: Role) -> float:
     text = cells["antenna"] or cells["antenna_ft"]
+    if not text and cells["other antenna height"]:
+        raise InputError(
+            f"antenna height {cells['other antenna height']!r:.40} has an unknown heading; "
+            'put heights above the ground under "antenna (m)" or "antenna (ft)"'
+        )
     if not text:
         return RELAY_MAST_M if role in ROUTER_ROLES else HANDHELD_MAST_M
     if match := _HEIGHT_PATTERN.fullmatch(text.lower()):

@@ -205,3 +205,8 @@ def test_member_keeps_the_call_sign_command(network):
 def test_command_is_refused_without_a_coordinator():
     with pytest.raises(InputError, match="no other coordinator"):
         send_to_command(MemberNetwork().endpoints[0], "text")
+
+
+def test_name_command_is_explained_without_a_coordinator():
+    with pytest.raises(InputError, match="coordinators are absent or revoked"):
+        resolve_address("command", MemberNetwork().roster)

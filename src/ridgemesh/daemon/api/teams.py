@@ -79,9 +79,10 @@ class TeamApi:
         return {}
 
     def _resolve_name(self, name: str) -> str:
-        """Return the spelling of an existing team, or else the new name."""
-        teams = {member.team for member in list_other_assigned_members(self._context)}
-        matches = (team for team in sorted(teams) if normalize_name(team) == normalize_name(name))
+        """Return the spelling of a present team or one in the roster, or else the new name."""
+        teams = sorted({member.team for member in list_other_assigned_members(self._context)})
+        teams += sorted({member.team for member in self._context.roster or () if not member.is_revoked})
+        matches = (team for team in teams if normalize_name(team) == normalize_name(name))
         return name if name in teams else next(matches, " ".join(name.split()))
 
     def _read_accountability(self) -> Accountability:
@@ -107,6 +108,7 @@ class TeamApi:
             newest = find_newest_assignment(assignments, statuses[0].member.team)
             record = TeamRecord(
                 name=team.name,
+                is_call_sign=not statuses[0].member.team,
                 member_count=team.member_count,
                 heard_at_s=team.heard_at_s,
                 state=team.state,

@@ -84,10 +84,20 @@ def list_team_recipients(database: Connection, message_id: bytes) -> list[bytes]
     query = (
         "SELECT DISTINCT copy.recipient FROM outbox AS sent, outbox AS copy"
         " WHERE sent.message_id = ? AND copy.notice_kind = 'team' AND (copy.notice_id = sent.notice_id"
-        " OR (copy.team, copy.members) = (sent.team, sent.members)"
+        " OR (copy.team, copy.members) = (sent.team, sent.members) AND sent.team != ''"
         " AND abs(copy.created_at_s - sent.created_at_s) < 2)"
     )
     return [recipient for (recipient,) in database.execute(query, (message_id,))]
+
+
+def find_previous_team(database: Connection, message_id: bytes) -> str | None:
+    """Return the team from which the sent notice `message_id` releases its recipient."""
+    query = (
+        "SELECT earlier.team FROM outbox AS sent, outbox AS earlier WHERE sent.message_id = ?"
+        " AND earlier.notice_kind = 'team' AND +earlier.recipient = sent.recipient AND earlier.team != ''"
+        " AND earlier.notice_id < sent.notice_id ORDER BY earlier.notice_id DESC LIMIT 1"
+    )
+    return next((team for (team,) in database.execute(query, (message_id,))), None)
 
 
 def generate_timeline_rows(

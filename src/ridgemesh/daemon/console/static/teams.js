@@ -121,7 +121,7 @@ function createTeamList(state) {
     const teams = state.teams
       .map((team) => ({
         ...team,
-        members: membersByTeam.get(team.name) ?? [],
+        members: (membersByTeam.get(team.name) ?? []).filter((member) => !member.team === team.is_call_sign),
         ownCallSign: team.name === state.ownTeam && state.status.call_sign,
       }))
       .filter((team) =>

@@ -12,7 +12,12 @@ import numpy as np
 from ridgemesh.crypto.roster import Role
 from ridgemesh.node.config import ROUTER_ROLES
 from ridgemesh.provisioning.sites import HANDHELD_MAST_M, RELAY_MAST_M, Site
-from ridgemesh.testbed.scenario.generator import DEFAULT_SETTINGS, GeneratorOptions, JsonObject
+from ridgemesh.testbed.scenario.generator import (
+    DEFAULT_SETTINGS,
+    GeneratorOptions,
+    JsonObject,
+    apply_settings,
+)
 from ridgemesh.testbed.scenario.plan.elevation import Array
 from ridgemesh.testbed.scenario.plan.propagation import Antennas, PropagationModel
 from ridgemesh.testbed.scenario.terrain import (
@@ -173,8 +178,10 @@ class DistrictPlan:
         return self._model.create_antennas(*self.grid.locate_sites(sites), heights_m, is_handheld)
 
     def _find_summits(self) -> tuple[Array, Array]:
-        """Return the position of the highest cell in each block of the grid."""
-        values_m, cells = self.grid.values_m, []
+        """Return the position of the highest cell in each block, among cells that touch no void."""
+        is_void = np.pad(np.isnan(self.grid.values_m), 1)
+        is_beside_void = np.lib.stride_tricks.sliding_window_view(is_void, (3, 3)).any(axis=(2, 3))
+        values_m, cells = np.where(is_beside_void, np.nan, self.grid.values_m), []
         row_blocks, column_blocks = (
             np.array_split(np.arange(n), _SUMMIT_BLOCK_COUNT) for n in values_m.shape
         )
@@ -183,7 +190,7 @@ class DistrictPlan:
             if not np.isnan(block_m).all():
                 row, column = np.unravel_index(np.nanargmax(block_m), block_m.shape)
                 cells.append((columns[column], rows[row]))
-        x_m, y_m = (np.array(cells).T + 0.5) * self.grid.cell_m
+        x_m, y_m = (np.reshape(cells, (-1, 2)).T + 0.5) * self.grid.cell_m
         return x_m, y_m
 
     def _locate_handhelds(self, options: GeneratorOptions, names: Iterator[str]) -> list[Site]:
@@ -232,9 +239,10 @@ class DistrictPlan:
             ),
         ):
             nodes += [{"name": name, "role": role} for name in names]
-        return replace_traffic(
-            deepcopy(DEFAULT_SETTINGS) | {"nodes": nodes, "links": links, "events": []}, options
-        )
+        document = deepcopy(DEFAULT_SETTINGS) | {"nodes": nodes, "links": links, "events": []}
+        if len(self.handhelds) < 2:  # The generator's traffic needs two.
+            return apply_settings(document, options)
+        return replace_traffic(document, options)
 
 
 def _generate_names(prefix: str, used_names: Container[str]) -> Iterator[str]:

@@ -1,0 +1,8 @@
+# A handheld without a team was listed in the team of its name
+
+- **Found by** the tester of the operator's tools, a model, on real processes.
+- **Symptom.** With a team Medic and a handheld Medic that had no team, both entries of `team list` had the members of both. The console had the same code.
+- **Cause.** Clients matched members to teams by name alone.
+- **Fix.** `GET /teams` has `is_call_sign`, which both clients use.
+- **Cost.** One more field.
+- **Test.** `tests/daemon/test_team_names.py`, for the command. The console has no test of this case.
