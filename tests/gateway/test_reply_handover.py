@@ -7,6 +7,14 @@ from support.simulation import create_chain, create_simulation
 from support.traffic import assert_delivered, wait_until_online
 
 
+def assert_unrepeated_reply_arrives(simulation, text):
+    (handheld,), (outsider,) = simulation.handhelds, simulation.outsiders
+    outsider.send_text(handheld.address, text)
+    simulation.advance_time(3)
+    simulation.crash_node(outsider)  # It sends no retry.
+    simulation.wait_until(lambda: len(handheld.list_inbox_contents()) == 2, 90)
+
+
 def assert_single_reply_arrives(
     delay_s, text_bytes, seed=1, is_contact_in_outage=False, is_handheld_new=False, upper_relays=()
 ):
@@ -32,10 +40,7 @@ def assert_single_reply_arrives(
     simulation.runner.backbone.end_outage(gateway.name)
     wait_until_online(simulation, gateway)
     simulation.advance_time(delay_s)
-    outsider.send_text(handheld.address, Random(seed).randbytes(text_bytes).hex())
-    simulation.advance_time(3)
-    simulation.crash_node(outsider)  # It sends no retry.
-    simulation.wait_until(lambda: len(handheld.list_inbox_contents()) == 2, 90)
+    assert_unrepeated_reply_arrives(simulation, Random(seed).randbytes(text_bytes).hex())
 
 
 @pytest.mark.parametrize("is_contact_in_outage", [False, True])
@@ -80,10 +85,7 @@ def assert_relayed_update_moves_no_handheld(delay_s, seed, lower_relays=()):
     wait_until_online(simulation, near)
     simulation.advance_time(65)
     assert [gateway.get_node_status()["handhelds"]["attached"] for gateway in (near, far)] == [1, 0]
-    outsider.send_text(handheld.address, "reply")
-    simulation.advance_time(3)
-    simulation.crash_node(outsider)
-    simulation.wait_until(lambda: len(handheld.list_inbox_contents()) == 2, 90)
+    assert_unrepeated_reply_arrives(simulation, "reply")
 
 
 @pytest.mark.parametrize(("delay_s", "seed"), [(9, 6), (12, 4), (16, 7)])
@@ -95,3 +97,30 @@ def test_update_that_is_still_in_the_former_tree_moves_no_handheld(delay_s, seed
 def test_update_that_precedes_its_relay_s_report_moves_no_handheld():
     for delay_s, seed in (12, 16), (8, 4), (0, 8), (16, 5):
         assert_relayed_update_moves_no_handheld(delay_s, seed, ["relay0"])
+
+
+@pytest.mark.parametrize(("delay_s", "seed"), [(3, 1), (6, 2), (15, 5)])
+def test_reply_finds_a_handheld_that_restarted_in_another_cell_as_the_uplinks_failed(delay_s, seed):
+    links = create_chain("gateway0", "relay0", "handheld0") + create_chain("gateway2", "gateway1", "relay1")
+    simulation = create_simulation(seed, links=links, backbone={"announces_per_s": 0.1}, outsider_count=1)
+    (handheld,), (outsider,), backbone = (
+        simulation.handhelds,
+        simulation.outsiders,
+        simulation.runner.backbone,
+    )
+    assert_delivered(simulation, handheld, outsider, 300)
+    assert_delivered(simulation, outsider, handheld, 300)
+    backbone.start_outage("gateway1")
+    simulation.advance_time(70)
+    simulation.crash_node(handheld)
+    simulation.apply_event("set_links", node=handheld, links=create_chain("handheld0", "gateway1"))
+    simulation.advance_time(1)
+    simulation.restart_node(handheld)
+    simulation.advance_time(delay_s)
+    backbone.start_outage("gateway2")
+    simulation.advance_time(60)
+    backbone.end_outage("gateway1")
+    backbone.end_outage("gateway2")
+    wait_until_online(simulation, simulation.gateways[1])
+    simulation.advance_time(65)
+    assert_unrepeated_reply_arrives(simulation, "reply")

@@ -16,6 +16,7 @@ from ridgemesh.core.payloads import (
 from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.crypto.roster import MEMBER_COUNT_MAX
 from ridgemesh.messaging.network import RADIO_PROFILE
+from ridgemesh.messaging.store.contacts import list_outsider_proof_times
 from ridgemesh.node.context import NodeContext
 from ridgemesh.node.endpoint import MESH_READING_INTERVAL_S, EndpointNode, create_messenger
 from ridgemesh.node.radio_node import RadioNode
@@ -37,6 +38,9 @@ class HandheldNode(RadioNode, EndpointNode):
         super().__init__(context, now_s)
         self.radio = self._create_radio(now_s)
         self.messenger = create_messenger(context, self.radio, RADIO_PROFILE, now_s)
+        estimate_age_s = self.messenger.context.clock.estimate_age_s
+        ages_s = (estimate_age_s(*times_s) for times_s in list_outsider_proof_times(self.messenger.store))
+        self.radio.restore_outsider_contact(now_s - min(ages_s, default=math.inf))
         self._identity = context.identity
         self._display_name = context.display_name
         self._get_utc_s = context.endpoint.get_utc_s

@@ -184,6 +184,11 @@ class RadioNetwork:
             fragments, is_upward, now_s
         )
 
+    def restore_outsider_contact(self, contact_s: float) -> None:
+        """Tell a handheld's router when it last wrote to an outsider before this start."""
+        assert isinstance(self._router, HandheldRouter)
+        self._router.outsider_contact_s = contact_s
+
     def has_many_emergencies(self, now_s: float) -> bool:
         return self._congestion.emergencies.has_many_senders(now_s)
 

@@ -52,6 +52,15 @@ def list_proving_outsiders(store: MessageStore) -> list[tuple[bytes, float]]:
     return [(public_key, time_s) for public_key, time_s in store.execute_statement(query, _RECENT_ROW_COUNT)]
 
 
+def list_outsider_proof_times(store: MessageStore) -> list[tuple[float, float]]:
+    """Return the Unix time and clock offset of the proof of each recent message to an outsider."""
+    query = (
+        "SELECT proven_at_s, clock_offset_s FROM outbox WHERE row_id > (SELECT max(row_id) FROM outbox) - ?"
+        " AND is_lxmf AND proven_at_s IS NOT NULL"
+    )
+    return [(time_s, offset_s) for time_s, offset_s in store.execute_statement(query, _RECENT_ROW_COUNT)]
+
+
 def find_clock_lag_s(store: MessageStore, clock_offset_s: float, lag_s_max: float) -> float:
     """Return how far most recent senders show the wall clock with `clock_offset_s` to be behind.
 
