@@ -5,4 +5,4 @@
 - **Cause.** The handheld's first update was lost with the uplink. The new gateway's listing does not replace a route that seems to work. A handheld with a contact therefore repeats its update when its relay regains an uplink, but the time of that contact was only in memory.
 - **Fix.** At its start, a handheld takes that time from the proofs in its outbox. A message without a proof is sent again, which sets the time anyway.
 - **Cost.** One query at the start. If the clock stopped while the handheld was off, an older contact counts for up to 30 minutes more.
-- **Test.** `test_reply_finds_a_handheld_that_restarted_in_another_cell_as_the_uplinks_failed`. The wrong gateway had the handheld in 24 of 60 simulated runs before, and in none afterward.
+- **Test.** `test_reply_finds_a_handheld_that_restarted_in_another_cell_as_the_uplinks_failed`. The wrong gateway had the handheld in 24 of 60 simulated runs before, and in none afterward. With the finder's script on real processes, the reply arrived in 5 of 5 runs.
