@@ -1,9 +1,11 @@
 """The TAK feed of a real node, against a local TLS server that requires a client certificate."""
 
+import asyncio
 import ssl
 import time
 from contextlib import suppress
 from datetime import UTC, datetime, timedelta
+from unittest.mock import Mock
 
 import pytest
 from cryptography import x509
@@ -11,11 +13,13 @@ from cryptography.hazmat.primitives import hashes, serialization
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.serialization import pkcs12
 from support.inboxes import add_inbox_messages
+from support.messaging import MemberNetwork
 from support.processes import TIMEOUT_S, provision_member, start_command, wait_until
 
 from ridgemesh.core.errors import InputError
 from ridgemesh.crypto.roster import Role
 from ridgemesh.daemon.client import NodeClient
+from ridgemesh.daemon.feeds.cot_feed import CotFeed
 from ridgemesh.daemon.feeds.tls import create_cot_context
 from ridgemesh.messaging.model import Location
 from ridgemesh.node.config import NodeConfig, TcpAddress
@@ -108,6 +112,47 @@ def test_unusable_file_names_its_setting(tmp_path, settings, expected_error):
     write_certificates(tmp_path)
     with pytest.raises(OSError, match=expected_error):
         create_cot_context(NodeConfig(Role.COORDINATOR, **settings), tmp_path)
+
+
+@pytest.mark.parametrize("step", ["handshake", "rejection_timeout"])
+def test_connection_that_closes_as_a_step_ends_is_a_connection_error(tmp_path, monkeypatch, step):
+    """`Reconnector` retries only after an `OSError`. Any other exception ends the node."""
+    write_certificates(tmp_path)
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.load_cert_chain(tmp_path / "takserver.pem", tmp_path / "takserver.key", "secret")
+    open_connection, client_writers, server_writers = asyncio.open_connection, [], asyncio.Queue()
+
+    async def close_connection():
+        (await server_writers.get()).transport.abort()
+        with suppress(OSError):
+            await client_writers[0].wait_closed()
+
+    async def open_streams(*arguments, **options):
+        reader, writer = await open_connection(*arguments, **options)
+        client_writers.append(writer)
+        if step == "handshake":
+            await close_connection()
+        return reader, writer
+
+    async def exceed_timeout(coroutine, timeout_s):
+        coroutine.close()
+        await close_connection()
+        raise TimeoutError
+
+    async def serve_feed():
+        listener = asyncio.start_server(
+            lambda _, writer: server_writers.put_nowait(writer), "127.0.0.1", 0, ssl=context
+        )
+        async with await listener as server:
+            url = f"tls://{TcpAddress(*server.sockets[0].getsockname())}"
+            config = NodeConfig(Role.COORDINATOR, cot=url, cot_ca_file="ca.pem", cot_server_name="takserver")
+            feed = CotFeed(config, tmp_path, MemberNetwork().endpoints[0].messenger, Mock())
+            with pytest.raises(ConnectionError, match="closed"):
+                await feed._serve_tcp()
+
+    monkeypatch.setattr(asyncio, "open_connection", open_streams)
+    monkeypatch.setattr(asyncio, "wait_for", exceed_timeout)
+    asyncio.run(serve_feed())
 
 
 def test_certificate_with_an_unencrypted_url_is_refused():

@@ -26,9 +26,16 @@ async def open_listener(
     return listener, TcpAddress(*listener.sockets[0].getsockname()[:2])
 
 
+def get_socket(transport: asyncio.BaseTransport) -> socket.socket:
+    """Raise `ConnectionError` for a TLS transport that has closed, which has no socket."""
+    if (connection := transport.get_extra_info("socket")) is None:
+        raise ConnectionError("closed by the peer")
+    return cast(socket.socket, connection)
+
+
 def enable_keepalive(transport: asyncio.BaseTransport) -> None:
     """Close the connection about 25 s after its peer loses power, which sends no reset."""
-    connection = transport.get_extra_info("socket")
+    connection = get_socket(transport)
     connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
     for name, value in _KEEPALIVE_OPTIONS.items():
         if hasattr(socket, name):

@@ -13,7 +13,7 @@ from pathlib import Path
 
 from ridgemesh.core.errors import NotFoundError, StorageError
 from ridgemesh.crypto.roster import Member, Role
-from ridgemesh.daemon.connection import disable_linger, is_connection_stalled
+from ridgemesh.daemon.connection import disable_linger, get_socket, is_connection_stalled
 from ridgemesh.daemon.feeds.cot import (
     STALE_AFTER_S,
     encode_alert,
@@ -121,7 +121,7 @@ class CotFeed:
                     raise ConnectionError(
                         "the server closed the connection; check feeds.cot_certificate_file"
                     )
-            connection = writer.get_extra_info("socket")
+            connection = get_socket(writer.transport)
             host, port, *_ = connection.getpeername()
             # A private or loopback address means the same server only on the same computer.
             system = self._context.host
