@@ -4,7 +4,8 @@ from pathlib import Path
 
 import click
 
-from ridgemesh.cli.node_options import expiry_option, json_option, node_option
+from ridgemesh.cli.listing import fetch_newest_records
+from ridgemesh.cli.node_options import all_option, expiry_option, json_option, limit_option, node_option
 from ridgemesh.cli.number_range import NumberRange
 from ridgemesh.cli.output import (
     escape_text,
@@ -102,10 +103,17 @@ def send_group_message(
 
 @command.command("list")
 @node_option
+@limit_option
+@all_option
 @json_option
-def list_group_messages(directory: Path, as_json: bool) -> None:
+def list_group_messages(directory: Path, limit: int, should_list_all: bool, as_json: bool) -> None:
     """List the newest group messages of this node and, at a coordinator, of the other coordinators."""
-    print_records(NodeClient(directory).list_group_messages(), _format_summary, as_json)
+    client = NodeClient(directory)
+    groups: list[GroupSummaryRecord] = fetch_newest_records(
+        lambda size, records: client.list_group_messages(size, len(records)),
+        None if should_list_all else limit,
+    )
+    print_records(groups, _format_summary, as_json)
 
 
 @command.command("show")
@@ -128,10 +136,17 @@ def resend_group_message(notice_id: str, directory: Path, as_json: bool) -> None
 
 @command.command("received")
 @node_option
+@limit_option
+@all_option
 @json_option
-def list_received_group_messages(directory: Path, as_json: bool) -> None:
+def list_received_group_messages(directory: Path, limit: int, should_list_all: bool, as_json: bool) -> None:
     """List the newest received group messages, with this node's answers."""
-    print_records(NodeClient(directory).list_received_group_messages(), _format_received_group, as_json)
+    client = NodeClient(directory)
+    messages: list[ReceivedGroupRecord] = fetch_newest_records(
+        lambda size, records: client.list_received_group_messages(size, len(records)),
+        None if should_list_all else limit,
+    )
+    print_records(messages, _format_received_group, as_json)
 
 
 @command.command("answer")

@@ -1,13 +1,35 @@
-"""Prints the inbox or the outbox in constant memory."""
+"""Reads lists that the API returns in pages, and prints the inbox or the outbox in constant memory."""
 
 import json
 from collections.abc import Callable, Iterable
 from textwrap import indent
-from typing import Any, Literal
+from typing import Any, Literal, TypeVar
 
 import click
 
 from ridgemesh.daemon.client import NodeClient
+from ridgemesh.daemon.schema import PAGE_SIZE_MAX
+
+RecordT = TypeVar("RecordT")
+
+
+def _report_truncation(limit: int | None, noun: str) -> None:
+    click.echo(f"Listing the newest {limit} {noun}; use --limit or --all for more.", err=True)
+
+
+def fetch_newest_records(
+    fetch_page: Callable[[int, list[RecordT]], list[RecordT]], limit: int | None, noun: str = "messages"
+) -> list[RecordT]:
+    """Return the first `limit` records, or all. `fetch_page(size, records)` continues after `records`."""
+    records: list[RecordT] = []
+    while limit is None or len(records) <= limit:
+        size = PAGE_SIZE_MAX if limit is None else min(PAGE_SIZE_MAX, limit + 1 - len(records))
+        page = fetch_page(size, records)
+        records += page
+        if len(page) < size:
+            return records
+    _report_truncation(limit, noun)
+    return records[:limit]
 
 
 def _print_json_array(records: Iterable[object]) -> None:
@@ -29,7 +51,7 @@ def print_newest_messages(
     """Print the newest `limit` messages, or all. Report on standard error if older ones are omitted."""
     messages, is_truncated = client.stream_messages(mailbox, limit, status)
     if is_truncated:
-        click.echo(f"Listing the newest {limit} messages; use --limit or --all for more.", err=True)
+        _report_truncation(limit, "messages")
     if as_json:
         _print_json_array(messages)
         return
