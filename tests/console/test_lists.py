@@ -28,6 +28,34 @@ def test_failed_message_has_a_badge_and_leaves_the_list_when_resent(
     expect(page.locator(".message .chip")).to_have_text(["Pending"])
 
 
+def test_failures_beyond_the_first_200_are_counted_and_can_be_shown(
+    start_node, open_console, save_screenshot
+):
+    _, client = start_node("Base")
+    for index in range(205):
+        client.send_message({"to": "Team 1", "text": f"Order {index}", "expiry_s": 1})
+    wait_until(lambda: not client.list_outbox(1, "pending"))
+    page = open_console(client, PHONE)
+    click_link(page, "Not delivered 205 failed")
+    expect(page.locator(".message")).to_have_count(200)
+    expect(page.locator("#failed-count")).to_be_hidden()
+    save_screenshot(page, "hidden-failures")
+    click_button(page, "Show more (5 hidden)")
+    expect(page.locator(".message")).to_have_count(205)
+    expect(page.get_by_role("button", name="Show more")).to_be_hidden()
+
+
+def test_new_failure_that_the_list_omits_has_a_badge(start_node, open_console):
+    _, client = start_node("Base")
+    page, response = open_console(client), {"messages": [], "omitted_count": 3}
+    page.route("**/undelivered/failed*", lambda route: route.fulfill(json=response))
+    click_link(page, "Not delivered 3 failed")
+    expect(page.get_by_role("button", name="Show more (3 hidden)")).to_be_visible()
+    page.evaluate("location.hash = '#teams'")
+    response["omitted_count"] = 4
+    expect(page.locator("#failed-count")).to_have_text("1")
+
+
 def test_text_that_arrives_off_screen_stays_unread(start_node, open_console, device, tmp_path):
     _, client = start_node("Base")
     add_inbox_messages(tmp_path / "Base", [("Team 1", time.time(), f"Report {index}") for index in range(30)])
@@ -133,3 +161,21 @@ def test_members_whose_proof_is_not_due_are_not_listed_as_missing(
         click_link(page, "12 unconfirmed")
         expect(page.locator("#deferred h2")).to_have_text("Confirmation not due yet (12)")
         expect(page.locator("#missing")).to_be_hidden()
+
+
+@pytest.mark.parametrize("name", ["Team1", "team_1"])
+def test_editor_asks_to_replace_only_a_team_that_it_replaces(start_node, open_console, name):
+    _, client = start_node("Base")
+    members = [member["address"] for member in client.list_members() if member["role"] == "handheld"]
+    client.save_team({"name": "Team 1", "members": members[:1], "assignment": "North gully"})
+    page, prompts = open_console(client), []
+    page.on("dialog", lambda dialog: (prompts.append(dialog.message), dialog.accept()))
+    click_link(page, "Teams")
+    click_link(page, "New team")
+    page.get_by_label("Team name").fill(name)
+    page.get_by_label("Assignment").fill("South ridge")
+    page.get_by_role("checkbox").first.check()
+    click_button(page, "Save and send")
+    page.wait_for_url("**#teams")
+    names = [team["name"] for team in client.list_teams() if team["assignment"] == "South ridge"]
+    assert (names, len(prompts)) == ((["Team1"], 0) if name == "Team1" else (["Team 1"], 1))

@@ -7,7 +7,7 @@ from ridgemesh.crypto.roster import Role
 from ridgemesh.incident.groups import GroupService
 from ridgemesh.messaging.model import Location, MessageStatus
 from ridgemesh.messaging.notices import resend_message
-from ridgemesh.messaging.store.undelivered import list_undelivered_messages
+from ridgemesh.messaging.store.undelivered import count_omitted_messages, list_undelivered_messages
 
 
 @pytest.fixture
@@ -56,6 +56,19 @@ def test_latest_failure_is_listed_although_it_was_sent_first(network):
     assert "Leave the gully" in list_contents(network, MessageStatus.FAILED)
 
 
+@pytest.mark.parametrize("status", [MessageStatus.PENDING, MessageStatus.FAILED])
+@pytest.mark.parametrize("scanned_count", [10_000, 150])
+def test_messages_beyond_the_first_page_are_counted_and_listed(network, monkeypatch, status, scanned_count):
+    monkeypatch.setattr("ridgemesh.messaging.store.undelivered._SCANNED_ROW_COUNT_MAX", scanned_count)
+    store = network.endpoints[0].store
+    send_texts(network, "Check in", 430, is_private=True)
+    network.advance_time(2 if status is MessageStatus.FAILED else 0)
+    for page_count in 1, 2, 3:
+        messages = list_undelivered_messages(store, status, page_count)
+        assert (len(messages) == 430) == (page_count == 3)
+        assert count_omitted_messages(store, status, messages) == 430 - len(messages)
+
+
 @pytest.mark.parametrize("kind", ["private", "shared", "callout"])
 def test_resending_the_listed_failures_reveals_the_others(network, kind):
     sender = network.endpoints[0]
@@ -70,3 +83,4 @@ def test_resending_the_listed_failures_reveals_the_others(network, kind):
             resend_message(sender.messenger, message, network.now_s)
             resent_ids.add(message.message_id)
     assert len(resent_ids) == 330
+    assert count_omitted_messages(sender.store, MessageStatus.FAILED, []) == 0

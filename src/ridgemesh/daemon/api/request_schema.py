@@ -57,6 +57,10 @@ class LimitQuery(TypedDict, total=False):
     limit: PageSize
 
 
+class UndeliveredQuery(TypedDict, total=False):
+    page_count: PageSize
+
+
 class OffsetQuery(LimitQuery, total=False):
     offset: Unsigned
 

@@ -17,6 +17,7 @@ from ridgemesh.daemon.api.mailbox import Mailbox
 from ridgemesh.daemon.api.request_schema import (
     InboxQuery,
     OutboxQuery,
+    UndeliveredQuery,
 )
 from ridgemesh.daemon.api.validation import (
     parse_body,
@@ -91,13 +92,20 @@ class NodeApi:
         return {"messages": list(map(mailbox.format_outbox_message, messages))}
 
     async def _list_undelivered(self, request: Request, status: str) -> dict[str, Any]:
-        from ridgemesh.messaging.store.undelivered import list_undelivered_messages  # It loads sqlite3.
+        from ridgemesh.messaging.store.undelivered import (  # It loads sqlite3.
+            count_omitted_messages,
+            list_undelivered_messages,
+        )
 
         mailbox = self._get_mailbox()
         if status not in (MessageStatus.PENDING, MessageStatus.FAILED):
             raise InputError(f"status is {status!r:.80}, expected pending or failed")
-        messages = list_undelivered_messages(mailbox.store, MessageStatus(status))
-        return {"messages": list(map(mailbox.format_outbox_message, messages))}
+        parameters = parse_query(request, UndeliveredQuery)
+        messages = list_undelivered_messages(mailbox.store, MessageStatus(status), **parameters)
+        return {
+            "messages": list(map(mailbox.format_outbox_message, messages)),
+            "omitted_count": count_omitted_messages(mailbox.store, MessageStatus(status), messages),
+        }
 
     async def _send_message(self, request: Request) -> OutboxRecord:
         values = parse_body(request, SendRequest)

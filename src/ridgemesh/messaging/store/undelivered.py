@@ -20,6 +20,8 @@ _IS_RESENT = """
     ))
 """
 
+_IS_UNDELIVERED = "status = ?1 AND (?1 = 'pending' OR NOT is_report AND proven_at_s IS NULL)"
+
 _CLAUSE = f"""
     WHERE row_id IN (
         WITH candidates AS (
@@ -27,7 +29,7 @@ _CLAUSE = f"""
                 iif(?1 = 'failed', expires_at_s, row_id) AS recency,
                 iif(?1 = 'failed', {_IS_RESENT}, 0) AS is_resent
             FROM outbox AS message
-            WHERE status = ?1 AND (?1 = 'pending' OR NOT is_report AND proven_at_s IS NULL)
+            WHERE {_IS_UNDELIVERED}
             ORDER BY row_id DESC LIMIT ?2
         )
         SELECT * FROM (SELECT row_id FROM candidates ORDER BY is_resent, row_id DESC LIMIT ?3)
@@ -42,10 +44,26 @@ _CLAUSE = f"""
 """
 
 
-def list_undelivered_messages(store: MessageStore, status: MessageStatus) -> list[OutboxMessage]:
+_OMITTED_COUNT_QUERY = f"""
+    SELECT count(*) FROM outbox AS message
+    WHERE {_IS_UNDELIVERED} AND +row_id NOT IN ({{}})
+    AND NOT iif(?1 = 'failed', {_IS_RESENT}, 0)
+"""
+
+
+def list_undelivered_messages(
+    store: MessageStore, status: MessageStatus, page_count: int = 1
+) -> list[OutboxMessage]:
     """Return messages with `status`, newest first, without failed position reports and late proofs.
 
     It selects one copy of each message, then a second, and so on, and adds the newest rows.
     All position reports count as copies of one message. Later failures rank first, and resent ones last.
     """
-    return store.select_outbox(_CLAUSE, status, _SCANNED_ROW_COUNT_MAX, _NEWEST_ROW_COUNT, _RANKED_ROW_COUNT)
+    scanned_count, ranked_count = page_count * _SCANNED_ROW_COUNT_MAX, page_count * _RANKED_ROW_COUNT
+    return store.select_outbox(_CLAUSE, status, scanned_count, _NEWEST_ROW_COUNT, ranked_count)
+
+
+def count_omitted_messages(store: MessageStore, status: MessageStatus, listed: list[OutboxMessage]) -> int:
+    """Count the undelivered messages with `status` that are not in `listed`, except resent failures."""
+    row_ids = ", ".join(str(message.row_id) for message in listed)
+    return int(store.execute_statement(_OMITTED_COUNT_QUERY.format(row_ids), status)[0][0])

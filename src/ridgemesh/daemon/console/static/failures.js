@@ -4,18 +4,24 @@ import { getJson } from "./api.js";
 import { isUnresolvedFailure } from "./delivery.js";
 
 const STORAGE_KEY = "listed-failures";
+const COUNT_STORAGE_KEY = "listed-failure-count";
 
-export async function fetchFailures() {
-  return (await getJson("/undelivered/failed")).messages.filter(isUnresolvedFailure);
+/** `totalCount` includes the failures that the first `pageCount` pages omit. */
+export async function fetchFailures(pageCount = 1) {
+  const response = await getJson(`/undelivered/failed?page_count=${pageCount}`);
+  const messages = response.messages.filter(isUnresolvedFailure);
+  return { messages, totalCount: messages.length + response.omitted_count };
 }
 
-/** The copies of one call-out or SOS count once. */
-export function countNewFailures(failures) {
+/** The copies of one call-out or SOS count once. A new failure that the list omits shows in `totalCount`. */
+export function countNewFailures({ messages, totalCount }) {
   const listedIds = new Set(JSON.parse(localStorage.getItem(STORAGE_KEY)));
-  const newFailures = failures.filter((message) => !listedIds.has(message.message_id));
-  return new Set(newFailures.map((message) => message.notice?.notice_id ?? message.message_id)).size;
+  const newFailures = messages.filter((message) => !listedIds.has(message.message_id));
+  const newCount = new Set(newFailures.map((message) => message.notice?.notice_id ?? message.message_id)).size;
+  return newCount || Math.max(totalCount - Number(localStorage.getItem(COUNT_STORAGE_KEY) ?? totalCount), 0);
 }
 
-export function markFailuresListed(failures) {
-  localStorage.setItem(STORAGE_KEY, JSON.stringify(failures.map((message) => message.message_id)));
+export function markFailuresListed({ messages, totalCount }) {
+  localStorage.setItem(STORAGE_KEY, JSON.stringify(messages.map((message) => message.message_id)));
+  localStorage.setItem(COUNT_STORAGE_KEY, totalCount);
 }

@@ -17,7 +17,7 @@ import {
   renderList,
   renderTruncatedList,
 } from "./dom.js";
-import { countNewFailures, markFailuresListed } from "./failures.js";
+import { countNewFailures, fetchFailures, markFailuresListed } from "./failures.js";
 import { compareNames, formatLabel, formatName, formatTime, matchesQuery } from "./format.js";
 import { ReadMarker } from "./unread.js";
 
@@ -118,18 +118,28 @@ function createConversation(conversation, state) {
 }
 
 function createUndeliveredList(state) {
+  let pageCount = 1;
   const list = createElement("div.scroll.thread", { "data-empty": "No message is pending or failed." });
+  const moreButton = createButton("button", "Show more", () => {
+    pageCount++;
+    requestRefresh();
+  });
+  moreButton.hidden = true;
   return {
-    elements: [createDetailToolbar("#messages", "Not delivered"), list],
+    elements: [createDetailToolbar("#messages", "Not delivered"), moreButton, list],
     async refreshView() {
-      const pending = (await getJson("/undelivered/pending")).messages;
-      const messages = [...pending, ...state.failures].sort((left, right) => right.row_id - left.row_id);
+      const pending = await getJson(`/undelivered/pending?page_count=${pageCount}`);
+      const failures = pageCount > 1 ? await fetchFailures(pageCount) : state.failures;
+      const messages = [...pending.messages, ...failures.messages].sort((left, right) => right.row_id - left.row_id);
+      const omittedCount = pending.omitted_count + failures.totalCount - failures.messages.length;
+      moreButton.textContent = `Show more (${omittedCount} hidden)`;
+      moreButton.hidden = !omittedCount;
       const createRow = (message) =>
         createMessage(message, `To ${formatName(message)}${message.is_private ? " (private)" : ""}`);
       renderList(list, messages, createRow, getMessageKey);
-      if (list.isConnected && !document.hidden && countNewFailures(state.failures)) {
+      if (list.isConnected && !document.hidden) {
+        if (countNewFailures(state.failures)) requestRefresh();
         markFailuresListed(state.failures);
-        requestRefresh();
       }
     },
   };
@@ -211,7 +221,7 @@ export function createView(selection, state) {
   const renderSidebar = () => {
     renderList(
       undeliveredLink,
-      [[state.status.messages.pending, state.failures.length]],
+      [[state.status.messages.pending, state.failures.totalCount]],
       createUndeliveredRow,
     );
     renderContacts();

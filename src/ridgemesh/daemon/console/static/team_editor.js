@@ -3,16 +3,19 @@
 import { getJson } from "./api.js";
 import { createButton, createElement, createForm, createSearchInput, renderTruncatedList } from "./dom.js";
 import { Draft } from "./drafts.js";
-import { matchesQuery, normalizeName } from "./format.js";
+import { matchesQuery } from "./format.js";
 
 const listAddresses = (members, team) =>
   members.filter((member) => member.role === "handheld" && member.team === team?.name).map(({ address }) => address);
+
+/** The node's comparison of names. Unlike a search, it keeps accents and the boundaries of words. */
+const foldName = (name) => name.normalize("NFKC").toLowerCase().toUpperCase().replace(/[\s_-]+/g, " ").trim();
 
 /** Return the team `name` as the node has it now, with its members' `addresses`, or undefined. */
 async function fetchTeam(name) {
   const [{ teams }, { members }] = await Promise.all(["/teams", "/members"].map(getJson));
   return teams
-    .filter((team) => normalizeName(team.name) === normalizeName(name))
+    .filter((team) => foldName(team.name) === foldName(name))
     .sort((left, right) => (right.name === name) - (left.name === name))
     .map((team) => ({ ...team, addresses: listAddresses(members, team) }))
     .find((team) => team.addresses.length);
