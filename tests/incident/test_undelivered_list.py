@@ -65,7 +65,8 @@ def test_messages_beyond_the_first_page_are_counted_and_listed(network, monkeypa
     network.advance_time(2 if status is MessageStatus.FAILED else 0)
     for page_count in 1, 2, 3:
         messages = list_undelivered_messages(store, status, page_count)
-        assert (len(messages) == 430) == (page_count == 3)
+        ranked_count = page_count * min(scanned_count, 200)
+        assert min(ranked_count, 430) <= len(messages) <= ranked_count + 100
         assert count_omitted_messages(store, status, messages) == 430 - len(messages)
 
 

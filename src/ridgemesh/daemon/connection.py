@@ -26,7 +26,7 @@ async def open_listener(
     return listener, TcpAddress(*listener.sockets[0].getsockname()[:2])
 
 
-def get_socket(transport: asyncio.BaseTransport) -> socket.socket:
+def get_socket(transport: asyncio.BaseTransport | asyncio.StreamWriter) -> socket.socket:
     """Raise `ConnectionError` for a TLS transport that has closed, which has no socket."""
     if (connection := transport.get_extra_info("socket")) is None:
         raise ConnectionError("closed by the peer")

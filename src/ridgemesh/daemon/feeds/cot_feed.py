@@ -121,7 +121,7 @@ class CotFeed:
                     raise ConnectionError(
                         "the server closed the connection; check feeds.cot_certificate_file"
                     )
-            connection = get_socket(writer.transport)
+            connection = get_socket(writer)
             host, port, *_ = connection.getpeername()
             # A private or loopback address means the same server only on the same computer.
             system = self._context.host
