@@ -3,7 +3,7 @@
 - **Found by** the tester of the core, a model, on real processes (4 of 4).
 - **Symptom.** One coordinator ordered a team to stop, or disbanded it. Another, whose log lacked that, moved one member elsewhere. The others then got the old assignment as their newest. Adding or removing a member did the same.
 - **Cause.** A notice holds both the assignment and the list of teammates. A new list was sent with the assignment from the stale log, under a new version.
-- **Fix.** A member that stays gets its own last notice again with the new list, under an id just above that notice's. Any later change prevails, and the member then reads `outdated`.
+- **Fix.** A member that stays gets the team's present text and the new list under an id just above that of its last notice. Any later change prevails, and the member then reads `outdated`.
   The id follows the member's notice and not the team's, because a member that was just added has a new version.
-- **Cost.** No more airtime. The timeline lists one change in several rows if the members joined at different times. A change of members no longer also repairs an `outdated` assignment; `team set NAME` does.
+- **Cost.** No more airtime. The timeline lists one change in several rows if the members joined at different times.
 - **Test.** `test_change_of_other_members_does_not_undo_a_peer_s_order` in `tests/incident/test_stale_team_changes.py`.

@@ -6,7 +6,7 @@ from support.messaging import MemberNetwork
 
 from ridgemesh.crypto.roster import Role
 from ridgemesh.incident.assignments import list_teammates, read_assignments
-from ridgemesh.incident.team_changes import TeamService, get_assignment_status
+from ridgemesh.incident.team_changes import TeamService, find_newest_assignment, get_assignment_status
 from ridgemesh.incident.timeline import Timeline
 from ridgemesh.messaging.store.incidents import Incident
 
@@ -119,3 +119,22 @@ def test_timeline_names_the_team_and_the_members_of_each_release():
 
 def test_timeline_search_treats_the_separators_of_a_call_sign_alike():
     assert list_timeline_texts(TeamRig(), "Member_3") == ["Hasty (member-2, member-3) Sweep"]
+
+
+@pytest.mark.parametrize("repair", ["repetition", "addition", "move"])
+def test_added_member_s_old_text_does_not_become_the_team_s_assignment(repair):
+    rig = TeamRig()
+    rig.save_team(rig.day, "Hasty", text="Stop")
+    rig.save_team(rig.night, "Hasty", [rig.alpha, rig.bravo, rig.charlie])
+    exchange_logs(rig.day, rig.night)
+    for coordinator in rig.day, rig.night:
+        newest = find_newest_assignment(read_assignments(coordinator.messenger.context), "Hasty")
+        assert (newest.notice.text, rig.get_status(coordinator, rig.charlie)) == ("Stop", "outdated")
+    if repair == "repetition":
+        rig.save_team(rig.night, "Hasty")
+    elif repair == "addition":
+        rig.save_team(rig.night, "Hasty", [rig.alpha, rig.bravo, rig.charlie, rig.delta])
+    else:
+        rig.save_team(rig.night, "Medical", [rig.bravo])
+    for member in rig.alpha, rig.charlie:
+        assert (get_text(member), rig.get_status(rig.night, member)) == ("Stop", "delivered")

@@ -39,6 +39,7 @@ class Assignment(NamedTuple):
     notice: Notice
     message: InboxMessage | OutboxMessage
     is_outdated: bool = False  # The member has another list of teammates, or has reported a newer notice.
+    is_text_superseded: bool = False  # Its author repeated the team's text without knowing of a later one.
 
 
 def encode_members(members: list[Member]) -> bytes:
@@ -129,13 +130,30 @@ def _read_sent_assignments(context: MessagingContext) -> dict[bytes, Assignment]
     current_notices = {
         n for n in set(map(get_notice, messages)) if {*decode_members(context, n)} == teams[n.team]
     }
+    superseded_notices = _find_superseded_notices(context, {m.recipient: get_notice(m) for m in messages})
     for message in messages:
         notice = get_notice(message)
         is_replaced = reported_ids.get(message.recipient, b"") > notice.notice_id
         assignments[message.recipient] = Assignment(
-            notice, message, is_replaced or notice not in current_notices
+            notice, message, is_replaced or notice not in current_notices, notice in superseded_notices
         )
     return assignments
+
+
+def _find_superseded_notices(context: MessagingContext, notices: dict[bytes, Notice]) -> set[Notice]:
+    """Return those that list a teammate whose own notice has a lower id and another text.
+
+    The author would have sent the text to that teammate too, so the other text is a later one that it lacked.
+    """
+    return {
+        notice
+        for notice in set(notices.values())
+        for address in decode_members(context, notice)
+        if (other := notices.get(address))
+        and other.team == notice.team
+        and other.notice_id < notice.notice_id
+        and other.text != notice.text
+    }
 
 
 def _find_unreleased_notice(

@@ -1,6 +1,7 @@
 """How a coordinator forms, changes and disbands a team of the day. Each change is a notice to its members."""
 
 import zlib
+from collections import defaultdict
 from collections.abc import Collection, Mapping
 from dataclasses import replace
 
@@ -39,12 +40,12 @@ TEAM_EXPIRY_S = 12 * 3600
 def find_newest_assignment(assignments: Mapping[bytes, Assignment], team: str) -> Assignment | None:
     """After concurrent changes at two coordinators, members of one team can hold different versions."""
     candidates = (assignment for assignment in assignments.values() if assignment.notice.team == team)
-    return max(candidates, key=lambda assignment: assignment.notice.notice_id, default=None)
+    return max(candidates, key=lambda a: (not a.is_text_superseded, a.notice.notice_id), default=None)
 
 
 def get_assignment_status(assignments: Mapping[bytes, Assignment], member: Member) -> str | None:
     """Return the state of the notice to `member`, or "outdated" if its team has since changed."""
-    notice, message, is_outdated = assignments.get(member.address, (None, None, False))
+    notice, message, is_outdated, _ = assignments.get(member.address, (None, None, False, False))
     if notice is None or not isinstance(message, OutboxMessage):
         return None
     newest = find_newest_assignment(assignments, notice.team)
@@ -86,12 +87,8 @@ class TeamService:
                 name, [m for m in previous_members if m.address not in kept_addresses], now_s
             )
             for team in sorted(source_teams - {name}):
-                remaining = {
-                    address: assignment
-                    for address, assignment in assignments.items()
-                    if assignment.notice.team == team and address not in kept_addresses
-                }
-                self._send_member_list(remaining, self._list_members(team), now_s)
+                if find_newest_assignment(read_assignments(self._context), team):
+                    self._send_member_list(assignments, team, self._list_members(team), now_s)
 
     def disband_team(self, name: str, now_s: float) -> None:
         """Return the members of the team of the day `name` to their teams in the roster."""
@@ -112,8 +109,7 @@ class TeamService:
             return
         with self._messenger.fanout.open_transaction():
             for team in sorted(teams):
-                team_assignments = {key: a for key, a in assignments.items() if a.notice.team == team}
-                self._send_member_list(team_assignments, self._list_members(team), now_s)
+                self._send_member_list(assignments, team, self._list_members(team), now_s)
 
     def report_newer_assignment(self, notice: Notice, now_s: float) -> None:
         """At a handheld, tell `command` which notice prevails, once for each received `notice`."""
@@ -154,38 +150,44 @@ class TeamService:
         present_text = newest.notice.text if newest else ""
         text = present_text if text is None else text
         notice = Notice(NoticeKind.TEAM, self._draw_id(), text, team=team, members=encode_members(members))
-        staying = {
-            member.address: assignment
-            for member in members
-            if has_other_members
-            and text == present_text
-            and (assignment := assignments.get(member.address))
-            and assignment.notice.team == team
-        }
-        recipients = [
-            member.address
-            for member in members
-            if get_assignment_status(assignments, member) in (None, MessageStatus.FAILED, "outdated")
-            or replace(assignments[member.address].notice, notice_id=notice.notice_id) != notice
-        ]
-        self._send_notice([address for address in recipients if address not in staying], notice, now_s)
-        self._send_member_list(staying, members, now_s)
+        if has_other_members and text == present_text:
+            self._send_member_list(assignments, team, members, now_s)
+            recipients = [
+                member.address
+                for member in members
+                if member.address not in assignments or assignments[member.address].notice.team != team
+            ]
+        else:
+            recipients = [
+                member.address
+                for member in members
+                if get_assignment_status(assignments, member) in (None, MessageStatus.FAILED, "outdated")
+                or replace(assignments[member.address].notice, notice_id=notice.notice_id) != notice
+            ]
+        self._send_notice(recipients, notice, now_s)
 
     def _send_member_list(
-        self, assignments: Mapping[bytes, Assignment], members: list[Member], now_s: float
+        self, assignments: Mapping[bytes, Assignment], team: str, members: list[Member], now_s: float
     ) -> None:
-        """Send each address in `assignments` its own notice again, with the list `members`.
+        """Send `members` and the present text of `team` to those of them that `assignments` has in it.
 
-        The new id closely follows the old one, so a later change prevails even if this log lacks it.
+        Each id closely follows the member's last one, so a later change prevails even if this log lacks it.
         The step depends on the list, so that two coordinators' different lists get different ids.
         """
-        encoded_members = encode_members(members)
+        newest, encoded_members = find_newest_assignment(assignments, team), encode_members(members)
         id_step = 1 + zlib.crc32(encoded_members) % 256
-        for notice in dict.fromkeys(assignment.notice for assignment in assignments.values()):
-            recipients = [address for address, a in assignments.items() if a.notice == notice]
-            number = min(int.from_bytes(notice.notice_id) + id_step, 256**NOTICE_ID_BYTES - 1)
-            successor = replace(notice, notice_id=number.to_bytes(NOTICE_ID_BYTES), members=encoded_members)
-            self._send_notice(recipients, successor, now_s)
+        recipients: defaultdict[Notice, list[bytes]] = defaultdict(list)
+        for member in members:
+            if newest and (own := assignments.get(member.address)) and own.notice.team == team:
+                last_id = own.notice.notice_id
+                if own.notice.text != newest.notice.text:
+                    last_id = max(last_id, newest.notice.notice_id)
+                number = min(int.from_bytes(last_id) + id_step, 256**NOTICE_ID_BYTES - 1)
+                notice_id = number.to_bytes(NOTICE_ID_BYTES)
+                notice = replace(newest.notice, notice_id=notice_id, members=encoded_members)
+                recipients[notice].append(member.address)
+        for notice, addresses in recipients.items():
+            self._send_notice(addresses, notice, now_s)
 
     def _notify_departure(self, team: str, members: list[Member], now_s: float) -> None:
         addresses = dict.fromkeys([member.address for member in members] + self._list_failed_departures(team))
