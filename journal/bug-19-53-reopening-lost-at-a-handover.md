@@ -5,5 +5,6 @@
 - **Cause.** The broadcast waited for the next poll, and no peer takes over a message that its recipient has proven.
 - **Fix.** The first broadcast leaves at once.
 - **Test.** `test_reopening_reaches_another_team_if_its_author_then_stops` in `tests/incident/test_sos_ends.py`.
-- **Cost.** None.
-- **Still open** (the case `missed_reopening`). Only the author repeats it, so a handheld outside the team that misses every broadcast until the author stops keeps `closed`. Letting every coordinator repeat it would multiply the airtime by their number, and the outbox's lease lasts only while a message is pending.
+- **Second fix.** Only the author repeated it, so a handheld that was off until the author stopped kept `closed`. The same held for a closure after a reopening. Once such an answer is proven, the coordinators now contend for a lease on it, and the holder repeats it. Letting every coordinator repeat it would multiply the airtime by their number.
+- **Cost.** A claim to each peer every 3 s, for 6 hours after a reopening. One more broadcast at each takeover. An author with 0.5.0 claims nothing, so a newer peer repeats its answer too.
+- **Tests.** The case `missed_reopening`, `test_one_coordinator_repeats_a_reopening` and `test_closure_after_a_reopening_reaches_another_team_if_its_author_then_stops`. On real processes, the handheld stayed `closed` for the 10 minutes of the run with 0.5.0, and followed with the fix.

@@ -541,15 +541,8 @@ def test_neighbor_that_misses_every_broadcast_of_the_end_learns_of_it(expected, 
     assert list_states(neighbor.node) == [expected]
 
 
-NO_AUTOMATIC_CLOSURE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only a person closes an SOS"
-)
-
-
 @pytest.mark.parametrize("is_author_stopped", [False, True])
-@pytest.mark.parametrize(
-    "is_closed_again", [True, pytest.param(False, marks=NO_AUTOMATIC_CLOSURE, id="nobody_closes_it_again")]
-)
+@pytest.mark.parametrize("is_closed_again", [True, pytest.param(False, id="nobody_closes_it_again")])
 def test_reopening_is_withdrawn_if_only_the_proof_of_the_closure_was_lost(is_author_stopped, is_closed_again):
     simulation, notice_id = close_destroyed_radios_alert(3)
     (author, peer, spare), (sender, neighbor, _) = simulation.coordinators, simulation.handhelds
@@ -577,20 +570,10 @@ def test_reopening_is_withdrawn_if_only_the_proof_of_the_closure_was_lost(is_aut
         call_node(spare, SosService(spare.node.messenger).close_alert, notice_id)
     simulation.advance_time(400)
     assert [list_states(node.node) for node in (spare, sender, neighbor)] == [["closed"]] * 3
-    assert len(list_sent_copies(spare.store, NoticeKind.SOS_CLOSE, notice_id)) == 2
+    assert len(list_sent_copies(spare.store, NoticeKind.SOS_CLOSE, notice_id)) == 1 + is_closed_again
 
 
-@pytest.mark.parametrize(
-    "is_neighbor_off",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its author repeats it"),
-            id="missed_reopening",
-        ),
-    ],
-)
+@pytest.mark.parametrize("is_neighbor_off", [False, pytest.param(True, id="missed_reopening")])
 def test_reopening_reaches_another_team_if_its_author_then_stops(is_neighbor_off):
     simulation, notice_id = close_destroyed_radios_alert(3)
     (closer, author, _), (sender, neighbor, _) = simulation.coordinators, simulation.handhelds
@@ -599,7 +582,7 @@ def test_reopening_reaches_another_team_if_its_author_then_stops(is_neighbor_off
     simulation.advance_time(200)
     simulation.restart_node(sender)
     simulation.wait_until(lambda: list_states(author.node) == ["open"], 600)
-    simulation.wait_until(lambda: author.node.messenger._closures.timer_s > author.host.now_s + 50)
+    simulation.wait_until(lambda: author.node.messenger._closures._poll_due_s > author.host.now_s + 50)
     if is_neighbor_off:
         simulation.crash_node(neighbor)
     call_node(author, SosService(author.node.messenger).acknowledge_alert, notice_id)
@@ -621,9 +604,7 @@ def test_frequent_group_messages_do_not_block_the_broadcast_of_a_closure():
     assert list_states(neighbor.node) == ["closed"]
 
 
-@pytest.mark.parametrize(
-    "is_closed_again", [True, pytest.param(False, marks=NO_AUTOMATIC_CLOSURE, id="nobody_closes_it_again")]
-)
+@pytest.mark.parametrize("is_closed_again", [True, pytest.param(False, id="nobody_closes_it_again")])
 def test_sos_can_be_closed_everywhere_after_the_resend_of_its_old_closure(is_closed_again):
     """The resend has the order key of its original, which precedes that of the reopening."""
     simulation, notice_id = close_destroyed_radios_alert()
@@ -815,3 +796,71 @@ def test_named_coordinator_learns_of_a_failed_private_acknowledgement():
     rig, _ = answer_silent_sender(SosService.acknowledge_alert)
     rig.network.advance_time(1800)
     assert list_states(rig.other) == list_states(rig.base) == ["open"]
+
+
+def acknowledge_reopened_alert():
+    """The closer is revoked, and three coordinators remain. The neighbor has had the reopening."""
+    simulation, notice_id = close_destroyed_radios_alert(4)
+    (closer, author, *_), (sender, neighbor, _) = simulation.coordinators, simulation.handhelds
+    revoke_node(simulation, closer, publisher=author)
+    simulation.advance_time(200)
+    simulation.restart_node(sender)
+    simulation.wait_until(lambda: list_states(author.node) == ["open"], 600)
+    call_node(author, SosService(author.node.messenger).acknowledge_alert, notice_id)
+    simulation.wait_until(lambda: list_states(neighbor.node) == list_states(sender.node) == ["acknowledged"])
+    return simulation, notice_id
+
+
+def test_one_coordinator_repeats_a_reopening():
+    simulation, _ = acknowledge_reopened_alert()
+    simulation.advance_time(130)
+    broadcasters = [node.node.messenger.broadcasts for node in simulation.coordinators]
+    for broadcasts in broadcasters:
+        broadcasts.send_to_district = Mock(wraps=broadcasts.send_to_district)
+    simulation.advance_time(1200)
+    assert sorted(broadcasts.send_to_district.call_count for broadcasts in broadcasters) == [0, 0, 0, 2]
+
+
+def test_closure_after_a_reopening_reaches_another_team_if_its_author_then_stops():
+    simulation, notice_id = acknowledge_reopened_alert()
+    author, (sender, neighbor, _) = simulation.coordinators[1], simulation.handhelds
+    sender.node.messenger._sos_repeater._forward_end = Mock()  # Its recipients were off.
+    call_node(author, SosService(author.node.messenger).close_alert, notice_id)
+    simulation.advance_time(20)
+    simulation.crash_node(author)
+    simulation.advance_time(300)
+    assert list_states(neighbor.node) == list_states(sender.node) == ["closed"]
+
+
+@pytest.mark.parametrize("duration_s", [SOS_EXPIRY_S, 300], ids=["recent", "no_longer_repeated"])
+def test_reopening_is_withdrawn_only_once_the_sender_cancels(duration_s, monkeypatch):
+    monkeypatch.setattr("ridgemesh.incident.closure_broadcasts.SOS_EXPIRY_S", duration_s)
+    simulation, notice_id = acknowledge_reopened_alert()
+    peer, (sender, neighbor, stranger) = simulation.coordinators[2], simulation.handhelds
+    inbox = stranger.list_inbox_contents()
+    simulation.advance_time(400)
+    assert list_states(neighbor.node) == ["acknowledged"]
+    sender.node.messenger._sos_repeater._forward_end = Mock()
+    notice = Notice(NoticeKind.SOS_CANCEL, notice_id)  # The neighbor's copy is lost.
+    call_node(
+        sender,
+        sender.node.messenger.send_notice,
+        [COMMAND_RECIPIENT],
+        notice,
+        expiry_s=600,
+        is_emergency=True,
+    )
+    simulation.advance_time(200)
+    assert (list_states(peer.node), list_states(neighbor.node)) == (["cancelled"], ["closed"])
+    assert len(list_sent_copies(peer.store, NoticeKind.SOS_CLOSE, notice_id)) == 1
+    assert stranger.list_inbox_contents() == inbox
+
+
+def test_resent_closure_of_a_reopened_sos_reaches_a_named_coordinator():
+    rig, notice_id = answer_silent_sender(SosService.close_alert)
+    rig.network.advance_time(1200)
+    assert list_states(rig.base) == list_states(rig.other) == ["open"]
+    closure = list_sent_copies(rig.base.store, NoticeKind.SOS_CLOSE, notice_id)[0]
+    resend_message(rig.base.messenger, closure, rig.network.now_s)
+    rig.network.advance_time(30)
+    assert [list_states(node) for node in (rig.base, rig.other, rig.sender)] == [["closed"]] * 3

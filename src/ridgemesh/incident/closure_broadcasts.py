@@ -1,11 +1,13 @@
 """Tells the district of a closure that the SOS's sender cannot pass on, and that a closed SOS is open again.
 
 Only the sender knows whom it has alerted. A handheld that lacks the SOS ignores the broadcast.
+So does the sender, so no broadcast ends an SOS there.
 """
 
 import math
 from collections.abc import Callable
 from contextlib import suppress
+from dataclasses import replace
 
 from ridgemesh.core.errors import StorageError
 from ridgemesh.incident.sos import SOS_EXPIRY_S, SosService
@@ -16,6 +18,8 @@ from ridgemesh.messaging.store.conversations import get_steady_time_s
 from ridgemesh.messaging.store.sos import has_sent_group_message, list_sent_answers
 
 _POLL_INTERVAL_S = 60.0  # Each poll sends at most one broadcast.
+_LEASE_INTERVAL_S = 3.0
+_LEASE_ID_BYTES = 8
 _PROOF_TIMEOUT_S = 90.0  # A sender that has the closure passes it on with less airtime.
 _INTERVAL_MIN_S, _INTERVAL_MAX_S = 480.0, 3600.0  # A relay ignores an earlier repetition.
 _GROUP_MESSAGE_TIME_S = 120.0  # A broadcast in this time would cancel the remaining copies of a call-out.
@@ -23,58 +27,94 @@ _DEFERRAL_COUNT_MAX = 5  # Of consecutive polls, so that frequent group messages
 
 
 class ClosureBroadcaster:
-    """Runs at a coordinator. `restore_record(message)` returns the record of an outbox message."""
+    """Runs at a coordinator. `restore_record(message)` returns the record of an outbox message.
+
+    `acquire_lease(lease_id, now_s)` selects one coordinator for an answer that is no longer pending.
+    """
 
     def __init__(
-        self, messenger: Messenger, restore_record: Callable[[OutboxMessage], MessageRecord], now_s: float
+        self,
+        messenger: Messenger,
+        restore_record: Callable[[OutboxMessage], MessageRecord],
+        acquire_lease: Callable[[bytes, float], bool] | None,
+        now_s: float,
     ) -> None:
-        self.timer_s = now_s + _POLL_INTERVAL_S
+        self.timer_s = self._poll_due_s = now_s + _POLL_INTERVAL_S
         self._messenger = messenger
         self._context = messenger.context
         self._restore_record = restore_record
-        self._due_times_s: dict[bytes, float] = {}  # By message id.
+        self._acquire_lease = acquire_lease or (lambda lease_id, now_s: True)
+        self._due_times_s: dict[tuple[bytes, NoticeKind], float] = {}  # By message id and broadcast kind.
+        self._lease_ids: list[bytes] = []  # Renewed or contended for until the next poll.
         self._deferral_count = 0
 
     def handle_submission(self, notice: Notice, now_s: float) -> None:
-        """Broadcast a reopening at once, because no other coordinator takes over a delivered message."""
+        """Broadcast a reopening at once, because a takeover by another coordinator takes a minute or two."""
         if notice.kind is NoticeKind.SOS_ACK and notice.text:
-            self.timer_s = now_s
+            self.timer_s = self._poll_due_s = now_s
 
     def handle_timer(self, now_s: float) -> None:
         if now_s < self.timer_s:
             return
-        self.timer_s = now_s + _POLL_INTERVAL_S
         context = self._context
-        if context.network.has_uplink and not context.is_own_device_revoked():
-            with suppress(StorageError):
-                answers = list_sent_answers(context.store, context.clock.get_steady_s() - SOS_EXPIRY_S)
-                self._send_next_broadcast(answers, now_s)
+        is_enabled = context.network.has_uplink and not context.is_own_device_revoked()
+        if now_s >= self._poll_due_s:
+            self._poll_due_s, self._lease_ids = now_s + _POLL_INTERVAL_S, []
+            if is_enabled:
+                with suppress(StorageError):
+                    self._send_next_broadcast(self._list_broadcasts(now_s), now_s)
+        elif is_enabled:
+            for lease_id in self._lease_ids:
+                self._acquire_lease(lease_id, now_s)
+        self.timer_s = min(self._poll_due_s, now_s + _LEASE_INTERVAL_S if self._lease_ids else math.inf)
+
+    def _list_broadcasts(self, now_s: float) -> list[OutboxMessage]:
+        """Return the answers that this coordinator is to repeat."""
+        steady_s = self._context.clock.get_steady_s()
+        answers = list_sent_answers(self._context.store, steady_s - SOS_EXPIRY_S)
+        message_ids = {answer.message_id for answer in answers}
+        self._due_times_s = {key: due_s for key, due_s in self._due_times_s.items() if key[0] in message_ids}
+        broadcasts = []
+        for answer in answers:
+            broadcast = self._select_broadcast(answer, steady_s - get_steady_time_s(answer))
+            if broadcast and self._is_broadcaster(answer, broadcast is not answer, now_s):
+                broadcasts.append(broadcast)
+        return broadcasts
 
     def _send_next_broadcast(self, answers: list[OutboxMessage], now_s: float) -> None:
         store, steady_s = self._context.store, self._context.clock.get_steady_s()
-        due_times_s = self._due_times_s = {
-            answer.message_id: self._due_times_s.get(answer.message_id, -math.inf) for answer in answers
-        }
         deferral_count, self._deferral_count = self._deferral_count, 0
-        for answer in sorted(answers, key=lambda answer: due_times_s[answer.message_id]):
-            age_s = steady_s - get_steady_time_s(answer)
-            if due_times_s[answer.message_id] > now_s or not self._needs_broadcast(answer, age_s):
-                continue
-            is_deferrable = deferral_count < _DEFERRAL_COUNT_MAX
-            if is_deferrable and has_sent_group_message(store, steady_s - _GROUP_MESSAGE_TIME_S):
-                self._deferral_count = deferral_count + 1
-                return
-            if self._messenger.broadcasts.send_to_district(self._restore_record(answer), now_s):
-                due_times_s[answer.message_id] = now_s + min(max(age_s, _INTERVAL_MIN_S), _INTERVAL_MAX_S)
+        answer = min(answers, key=self._get_due_time_s, default=None)
+        if answer is None or self._get_due_time_s(answer) > now_s:
             return
+        is_deferrable = deferral_count < _DEFERRAL_COUNT_MAX
+        if is_deferrable and has_sent_group_message(store, steady_s - _GROUP_MESSAGE_TIME_S):
+            self._deferral_count = deferral_count + 1
+        elif self._messenger.broadcasts.send_to_district(self._restore_record(answer), now_s):
+            interval_s = min(max(steady_s - get_steady_time_s(answer), _INTERVAL_MIN_S), _INTERVAL_MAX_S)
+            self._due_times_s[answer.message_id, get_notice(answer).kind] = now_s + interval_s
 
-    def _needs_broadcast(self, answer: OutboxMessage, age_s: float) -> bool:
-        """The author sends it, and so does the coordinator that has taken over the pending `answer`."""
+    def _get_due_time_s(self, answer: OutboxMessage) -> float:
+        return self._due_times_s.get((answer.message_id, get_notice(answer).kind), -math.inf)
+
+    def _select_broadcast(self, answer: OutboxMessage, age_s: float) -> OutboxMessage | None:
+        """Return `answer` if it still holds, or an unsaved withdrawal that directly follows it, or None."""
+        notice, service = get_notice(answer), SosService(self._messenger)
+        alert = service.get_alert(notice.notice_id)
+        if notice.kind is NoticeKind.SOS_CLOSE:
+            return answer if alert.end and age_s >= _PROOF_TIMEOUT_S else None
+        if alert.end is None:
+            return answer if age_s < SOS_EXPIRY_S else None
+        if withdrawal := service.create_withdrawal(alert):
+            return replace(
+                answer, content=withdrawal, is_emergency=False, order_key=(answer.order_key or 0) + 1
+            )
+        return None
+
+    def _is_broadcaster(self, answer: OutboxMessage, is_withdrawn: bool, now_s: float) -> bool:
+        """The coordinator that sends a pending `answer` also broadcasts it. Afterward, a lease decides."""
         reason = self._messenger.get_pending_reason(answer.message_id)
-        if answer.author and reason in (None, PendingReason.STANDBY):
-            return False
-        notice = get_notice(answer)
-        alert = SosService(self._messenger).get_alert(notice.notice_id)
-        if notice.kind is NoticeKind.SOS_ACK:
-            return alert.end is None
-        return alert.end is not None and age_s >= _PROOF_TIMEOUT_S
+        if reason is None and answer.is_shared and (answer.proven_at_s or is_withdrawn):
+            self._lease_ids.append(answer.message_id[:_LEASE_ID_BYTES])
+            return self._acquire_lease(self._lease_ids[-1], now_s)
+        return not answer.author or reason not in (None, PendingReason.STANDBY)

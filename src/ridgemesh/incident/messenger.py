@@ -42,7 +42,9 @@ class IncidentMessenger(Messenger):
         self._sos_repeater = SosRepeater(context, self._members, self.broadcasts, self.fanout, now_s)
         self._handover = HandoverSender(context, self._members, self._sos_repeater.repeat_end, now_s)
         self._closures = (
-            ClosureBroadcaster(self, self._members.records.restore_record, now_s)
+            ClosureBroadcaster(
+                self, self._members.records.restore_record, arbiter and arbiter.acquire_lease, now_s
+            )
             if self.log and context.group_keys
             else None
         )
@@ -95,6 +97,9 @@ class IncidentMessenger(Messenger):
         self._sos_repeater.handle_submission(notice, now_s)
         if self._closures:
             self._closures.handle_submission(notice, now_s)
+        if notice.kind is NoticeKind.SOS_CLOSE and self.log:
+            with suppress(StorageError):  # The resend is saved, and `sos close` can still tell the field.
+                SosService(self).complete_resent_closure(notice.notice_id, now_s)
 
     def _handle_received_notice(self, notice: Notice, now_s: float) -> None:
         self.alert_notice_count += notice.kind in _ALERT_KINDS

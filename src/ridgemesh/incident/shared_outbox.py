@@ -34,11 +34,12 @@ _ROSTER_TIMEOUT_S = 600.0  # A proof that no roster has verified in this time is
 
 
 class OutboxArbiter(NamedTuple):
-    """Functions of an author's address and the time. `Replica` documents them."""
+    """Functions of an author's address or a lease id, and the time. `Replica` documents them."""
 
     acquire_outbox_lease: Callable[[bytes, Mapping[float, float], float], bool]
     get_author_time_s: Callable[[bytes, float, float], float | None]
     get_outcome_delay_s: Callable[[bytes, float], float]
+    acquire_lease: Callable[[bytes, float], bool] = lambda lease_id, now_s: True
 
 
 class SharedOutbox:

@@ -178,6 +178,39 @@ class SosService:
             if is_expired and age_s > _TRANSIT_TIME_S_MAX and not is_closure_lapsed(self._store, closure):
                 mark_closure_lapsed(self._store, closure)
 
+    def complete_resent_closure(self, notice_id: bytes, now_s: float) -> None:
+        """Tell the other recipients, if a person has just resent the sender of a reopened SOS its closure.
+
+        They discard a resend as a duplicate, and its order key precedes that of the reopening.
+        """
+        copies = list_sent_copies(self._store, NoticeKind.SOS_CLOSE, notice_id)
+        keys = [(copy.recipient, copy.order_key) for copy in copies]
+        if not keys or keys.count(keys[-1]) == 1:
+            return
+        alert, original = self.get_alert(notice_id), copies[keys.index(keys[-1])]
+        if (
+            isinstance(alert.message, InboxMessage)
+            and alert.message.sender == original.recipient
+            and self._is_heard_after_failure(original, alert.heard_at_s)
+        ):
+            self._send_closure(alert.message, now_s)
+
+    def create_withdrawal(self, alert: SosAlert) -> Notice | None:
+        """Return the closure that withdraws the last reopening, if the sender has confirmed the end.
+
+        An unproven closure is no such confirmation, because the SOS can reopen after it.
+        """
+        notice_id, sender = get_notice(alert.message).notice_id, self.get_author(alert.message)
+        is_confirmed = alert.cancellation is not None or any(
+            m.sender == sender if isinstance(m, InboxMessage) else m.recipient == sender and m.proven_at_s
+            for m in self._list_notices(NoticeKind.SOS_CLOSE, notice_id)
+        )
+        if not (is_confirmed and isinstance(alert.message, InboxMessage)):
+            return None
+        text = f"{self._describe_alert(alert.message, [], 'closed')} has ended"
+        is_needed = self._is_last_answer_reopening(notice_id)
+        return Notice(NoticeKind.SOS_CLOSE, notice_id, text) if is_needed else None
+
     def get_alert(self, notice_id: bytes) -> SosAlert:
         return self._create_alert(notice_id, list_last_contacts(self._context))
 

@@ -44,7 +44,10 @@ class CoordinatorNode(BackboneEndpointNode):
 
     def __init__(self, context: NodeContext, now_s: float) -> None:
         arbiter = OutboxArbiter(
-            self._acquire_outbox_lease, self._get_author_time_s, self._get_outcome_delay_s
+            self._acquire_outbox_lease,
+            self._get_author_time_s,
+            self._get_outcome_delay_s,
+            self._acquire_lease,
         )
         super().__init__(context, now_s, arbiter)
         membership = context.membership
@@ -191,6 +194,10 @@ class CoordinatorNode(BackboneEndpointNode):
 
     def _acquire_outbox_lease(self, author: bytes, clocks_s: Mapping[float, float], now_s: float) -> bool:
         return self.replica.acquire_outbox_lease(author, clocks_s, now_s)
+
+    def _acquire_lease(self, lease_id: bytes, now_s: float) -> bool:
+        """A coordinator that is still catching up could repeat what a later entry has superseded."""
+        return not self.replica.is_joining and self.replica.acquire_lease(lease_id, now_s)
 
     def _get_author_time_s(self, author: bytes, created_at_s: float, now_s: float) -> float | None:
         return self.replica.get_author_time_s(author, created_at_s, now_s)

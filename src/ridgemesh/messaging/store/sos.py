@@ -30,7 +30,11 @@ _ENDED_ALERTS = """
 
 # An acknowledgement has a text only if it follows a closure.
 _SENT_ANSWERS = """
-    WHERE notice_kind IN ('sos_ack', 'sos_close') AND created_at_s - clock_offset_s > ?
+    WHERE notice_kind IN ('sos_ack', 'sos_close')
+    AND (created_at_s - clock_offset_s > ?1 OR notice_kind = 'sos_ack' AND text != '' AND EXISTS (
+        SELECT 1 FROM inbox WHERE notice_kind IN ('sos_cancel', 'sos_close')
+        AND notice_id = outbox.notice_id AND received_at_s - clock_offset_s > ?1
+    ))
     AND iif(notice_kind = 'sos_ack', text != '', proven_at_s IS NULL OR EXISTS (
         SELECT 1 FROM outbox AS reopening WHERE reopening.notice_kind = 'sos_ack'
         AND reopening.notice_id = outbox.notice_id AND reopening.text != ''
@@ -69,6 +73,7 @@ def list_sent_answers(store: MessageStore, after_steady_s: float) -> list[Outbox
     """Return each SOS's last reopening, and its last closure if that is unproven or follows a reopening.
 
     These are the copies for the SOS's sender, from after the steady time `after_steady_s`.
+    An older reopening is included if an end of its SOS was received after that time.
     """
     return store.select_outbox(_SENT_ANSWERS, after_steady_s)
 
