@@ -13,3 +13,4 @@
     Every packet of the post's tree would cross the one link to the other gateway, because no node knows which hub has a recipient.
   - Updates go only to the parent, so the other hub forgets a silent handheld after five hours: `test_silent_handheld_of_the_post_is_reached_from_the_other_hub`.
     Copying updates was part of the rejected design. An update also sets the route for orders, which must not move to a weak link.
+    Renewing the entry when the other gateway overhears an update was considered, but not built: it helps only a gateway in range of the route, and only for a handheld that it once served.

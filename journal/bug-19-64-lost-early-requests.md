@@ -8,3 +8,14 @@
 - **Test.** `test_key_overtakes_the_additions_after_eight_lost_early_grants`. The fix was measured only in the simulator.
 - **Open.** 17 of those 40 runs still take over 5 minutes, because each hop needs an advertisement, a request and a grant, none of which has priority on the channel.
   `test_revocation_crosses_a_busy_chain_of_relays_in_five_minutes` is a strict expected failure.
+- **Second attempt.** A trace showed a further cause. A relay asks for the key ahead of the roster only if its neighbor's roster is far ahead. A neighbor that has itself got the key early has hardly any updates, so the next relay fetches those first.
+  Three changes were simulated, each on top of the previous one, on the test's chain with the seeds 100 to 139:
+
+  | Change | Runs over 5 minutes, of 40 | Median |
+  | --- | --- | --- |
+  | None | 19 | 278 s |
+  | A relay always asks for a newer key first | 12 | 206 s |
+  | It does not back off while that key is offered | 6 | 155 s |
+  | Three of four requests are for the key, and it keeps its server four times as long | 2 | 125 s |
+
+  None meets the limit, so none was kept. The first sends every ordinary revocation through the early grant. The others raise the request rate of a relay that gets no grant, such as a revoked one, on a channel that is already full. Their effect under a duty cycle was not measured.
