@@ -19,6 +19,7 @@ def mutate_bytes(data, random):
     return data
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("name", TARGETS)
 def test_target_survives_mutated_seeds(name):
     target, random = TARGETS[name](), Random(name)

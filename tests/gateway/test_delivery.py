@@ -150,6 +150,7 @@ def test_gateway_without_uplink_delivers_within_its_tree():
     assert gateway.list_messages() == [b"local"]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("fault", ["reconnection", "restart", "empty_disk"])
 def test_reply_sent_while_the_gateway_returns_is_transmitted_within_seconds(fault):
     rig = Rig()
@@ -199,6 +200,7 @@ def test_each_copy_of_a_message_for_command_reaches_every_coordinator_and_gets_o
     assert [proof.source for proof in gateway.radio_packets[6:]] == [rig.coordinators[-1].short_address]
 
 
+@pytest.mark.slow
 def test_alternation_in_a_region_involves_only_adjacent_gateways():
     rig = Rig(gateway_count=40)
     (first, second, *_), handheld = rig.gateways, rig.handhelds[0]

@@ -37,6 +37,7 @@ def test_handheld_prefers_a_distant_gateway_to_one_with_failed_flash():
     assert_delivered(simulation, simulation.handhelds[0], simulation.outsiders[0])
 
 
+@pytest.mark.slow
 def test_emergency_to_an_outsider_passes_failed_flash_while_peers_can_store_its_entry():
     simulation = start_district_with_failed_flash(gateway_count=3, outsider_count=1)
     assert_delivered(simulation, simulation.handhelds[0], simulation.outsiders[0], 600, priority="emergency")

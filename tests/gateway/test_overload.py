@@ -128,6 +128,7 @@ def test_table_queue_and_cache_share_rows_without_corrupting_each_other():
     assert (min(limits_bytes), max(limits_bytes)) == (300, 12_300)
 
 
+@pytest.mark.slow
 def test_mention_waits_for_rows_that_the_queue_still_uses():
     rig, gateway, _ = create_attached_rig(gateway_count=1, handheld_count=60)
     region = gateway.boundary.whitelist.queue_region

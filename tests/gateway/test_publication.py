@@ -1,5 +1,6 @@
 """Paths and announces where the roster is too large for every handheld to wait for an announce slot."""
 
+import pytest
 from support.gateway_rig import Rig
 
 from ridgemesh.backbone.packet import Context, PacketType
@@ -31,6 +32,7 @@ def list_rebroadcast_handhelds(rig):
     return [handheld for handheld in rig.handhelds if rig.identities[handheld].address in addresses]
 
 
+@pytest.mark.slow
 def test_paths_are_installed_by_all_gateways_in_parallel():
     rig, handhelds = create_joined_rig(gateway_count=10, joined_count=200)
     for _ in range(2):

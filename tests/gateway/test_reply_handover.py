@@ -43,6 +43,7 @@ def assert_single_reply_arrives(
     assert_unrepeated_reply_arrives(simulation, Random(seed).randbytes(text_bytes).hex())
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("is_contact_in_outage", [False, True])
 @pytest.mark.parametrize(("delay_s", "text_bytes"), [(0, 5), (8, 100)])
 def test_single_reply_arrives_after_the_uplink_of_a_joined_gateway_returns(

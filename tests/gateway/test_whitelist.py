@@ -173,6 +173,7 @@ def test_insufficient_budget_is_refused():
         Rig(budget_bytes=12_000)
 
 
+@pytest.mark.slow
 def test_capacity_and_replication_traffic_are_independent_of_gateway_count():
     results = []
     for gateway_count in 20, 40:

@@ -53,6 +53,7 @@ def change_shift(simulation, *other_stopped_nodes):
     return list_alerts(night)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("stopped_gateway_index", range(4))
 def test_next_coordinator_shows_the_sos_of_a_dead_radio_with_its_time_of_reception(stopped_gateway_index):
     simulation = create_district(gateway_count=4)
@@ -96,6 +97,7 @@ def test_long_text_is_truncated_until_a_peer_supplies_it():
         assert [get_notice(alert.message).text for alert in list_alerts(node)] == [text]
 
 
+@pytest.mark.slow
 def test_many_alerts_of_one_sender_evict_no_other():
     simulation = create_district()
     first, second = simulation.handhelds

@@ -96,6 +96,7 @@ def test_removed_marker_leaves_every_map(simulation, author_name, remover_name):
         assert [report.marker_id for report in list_markers(node.store, node.address, 0)] == [kept.marker_id]
 
 
+@pytest.mark.slow
 def test_last_written_answer_counts_at_every_coordinator(simulation):
     (author, other), handhelds = simulation.coordinators, simulation.handhelds[:2]
     groups = GroupService(author.node.messenger)
@@ -122,6 +123,7 @@ def test_last_written_answer_counts_at_every_coordinator(simulation):
     assert list_answers(get_context(author), notice_id) == list_answers(get_context(other), notice_id)
 
 
+@pytest.mark.slow
 def test_moved_removed_and_disbanded_members_have_the_same_team_everywhere(simulation):
     (first, second), members = simulation.coordinators, simulation.handhelds[:3]
 

@@ -207,6 +207,7 @@ def test_next_shift_reads_a_message_without_requesting_its_key():
     assert second.list_inbox_contents() == ["Starting", "Glove found"]
 
 
+@pytest.mark.slow
 def test_catch_up_withholds_proofs_and_keeps_a_live_position_newest():
     simulation = create_district(coordinator_count=2)
     (online, absent), handheld = simulation.coordinators, simulation.handhelds[0]
@@ -342,6 +343,7 @@ def start_slow_catch_up(latency_s):
     return simulation, source, absent
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("latency_s", [0.7, 2])
 def test_log_behind_a_slow_uplink_catches_up_and_is_not_current_before(latency_s):
     simulation, _, absent = start_slow_catch_up(latency_s)
@@ -364,6 +366,7 @@ def test_concurrent_entries_cost_one_datagram_for_each_peer(monkeypatch):
     assert receive_datagram.call_count < 1.5 * entry_count * (len(simulation.coordinators) - 1)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("lost_index", "timeout_s"), [(None, 1), *((index, 15) for index in range(5))])
 def test_long_texts_need_no_request_unless_a_datagram_is_lost(monkeypatch, lost_index, timeout_s):
     simulation, source, peer = start_slow_catch_up(0.3)

@@ -13,6 +13,7 @@ def get_service(node):
     return SosService(node.node.messenger)
 
 
+@pytest.mark.slow
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing answers a repetition of an ended SOS")
 @pytest.mark.parametrize(
     ("end", "is_for_command"), [("cancelled", True), ("closed", True), ("cancelled", False)]

@@ -62,6 +62,7 @@ def test_order_that_expires_during_a_restart_is_not_sent_while_its_failure_canno
     assert (author.get_status(order.message_id), list_orders(handheld)) == ("failed", [])
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("text", ["Leave the slope", LONG_TEXT], ids=["short", "fragmented"])
 def test_one_coordinator_at_a_time_sends_an_order(text):
     simulation = create_district(coordinator_count=4)

@@ -65,6 +65,7 @@ def test_holder_that_cannot_save_leaves_a_feed_to_a_healthy_peer():
     assert poll_feeds(15) == [False, True]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("clock_error_s", [3600, -3600])
 @pytest.mark.parametrize("source", ["author", "restart", "standby peer"])
 def test_order_keeps_its_lifetime_at_a_coordinator_with_another_clock(clock_error_s, source):

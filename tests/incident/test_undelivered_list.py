@@ -70,6 +70,7 @@ def test_messages_beyond_the_first_page_are_counted_and_listed(network, monkeypa
         assert count_omitted_messages(store, status, messages) == 430 - len(messages)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("kind", ["private", "shared", "callout"])
 def test_resending_the_listed_failures_reveals_the_others(network, kind):
     sender = network.endpoints[0]

@@ -36,6 +36,7 @@ def test_callout_that_a_failing_uplink_lost_is_sent_when_it_returns():
     simulation.wait_until(member.list_inbox_contents, 60)
 
 
+@pytest.mark.slow
 def test_callout_that_expired_in_an_outage_is_not_sent():
     simulation = create_district()
     (base,), member = simulation.coordinators, simulation.handhelds[0]
@@ -45,6 +46,7 @@ def test_callout_that_expired_in_an_outage_is_not_sent():
     assert member.list_inbox_contents() == []
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("remaining_outage_s", [20, 250])
 def test_handheld_that_attached_in_an_outage_gets_the_callout_when_the_uplink_returns(remaining_outage_s):
     simulation = create_district()

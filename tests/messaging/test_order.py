@@ -45,6 +45,7 @@ def test_overtaken_text_is_shown_in_written_order_and_marked(network, sender, re
     assert recipient.store.list_inbox(is_written_order=True) == messages
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(8))
 def test_pages_and_tracks_are_in_written_order_under_loss_reboots_and_clock_steps(seed):
     network = MemberNetwork(seed=seed)
@@ -115,6 +116,7 @@ def test_sos_after_a_reboot_with_a_slow_clock_has_the_newest_fix(network, sender
     assert list_conversation_messages(recipient.store, sender.identity.address)[0].content == alert.content
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("is_reboot", "counted_downtime_s"), [(False, 1000), (True, 0)])
 @pytest.mark.parametrize("clock_error_s", [-DAY_S, DAY_S])
 def test_clock_step_at_a_restart_moves_no_expiry(

@@ -116,6 +116,7 @@ def test_repeated_broadcast_stays_older_than_its_countermand(network, recipient)
     ]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(6))
 def test_backlog_of_a_sender_with_a_new_database_and_a_slow_clock_is_newest(network, sender, seed):
     random, (base, post), address = network.random, network.endpoints[2:], sender.identity.address

@@ -35,6 +35,7 @@ def get_gateway_state(simulation):
     return next(record["state"] for record in records if record["call_sign"] == "gateway0")
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("neighbors", [["relay0"], ["relay0", "relay1", "relay2", "gateway1"]])
 def test_gateway_has_no_radio_only_while_its_neighbor_does_not_hear_it(neighbors):
     links = create_chain("gateway0", *neighbors)
@@ -66,6 +67,7 @@ def test_handheld_shows_no_uplink_once_its_gateway_is_overdue():
     simulation.wait_until(lambda: not simulation.handhelds[0].get_node_status()["radio"]["has_uplink"], 90)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("downtime_s", [700, math.inf])
 @pytest.mark.parametrize("neighbor", ["gateway1", "relay0"])
 def test_working_gateway_stays_up_after_its_neighbor_fails(neighbor, downtime_s):

@@ -1,11 +1,13 @@
 """Health reports and explanations of a gateway's filter, in simulated districts."""
 
+import pytest
 from support.simulation import create_chain, create_simulation
 
 from ridgemesh.node.health.replicator import REQUEST_INTERVAL_S
 from ridgemesh.node.health.report import RELAY_INTERVAL_MAX_S
 
 
+@pytest.mark.slow
 def test_coordinator_sees_reports_a_lost_uplink_and_a_silent_relay():
     links = create_chain("gateway1", "gateway0", "relay0", "relay1", "handheld0")
     simulation = create_simulation(

@@ -5,6 +5,7 @@ from support.simulation import create_chain, create_simulation
 from support.traffic import assert_two_way_contact
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(30))
 def test_emergencies_in_both_directions_fail_over_on_time(seed):
     links = [

@@ -10,6 +10,7 @@ QUICK_SEED_COUNT = 2
 SEEDS = [pytest.param(seed, marks=[pytest.mark.slow] * (seed > QUICK_SEED_COUNT)) for seed in range(1, 1001)]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", SEEDS)
 def test_promises_hold_under_random_faults(seed):
     report = Simulator(parse_scenario(create_fault_scenario_document(seed))).run_scenario()
@@ -18,6 +19,7 @@ def test_promises_hold_under_random_faults(seed):
     assert report["messages"]["pending"] == 0
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", SEEDS)
 def test_messages_are_proven_when_a_path_exists_long_enough(seed):
     """The same faults with fewer sends, because the full load can saturate a lossy relay chain."""

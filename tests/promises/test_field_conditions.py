@@ -29,6 +29,7 @@ def count_control_packets(simulation, since_s):
     return kinds[PacketKind.ATTACH], kinds[PacketKind.ROUTING]
 
 
+@pytest.mark.slow
 def test_noisy_signal_reports_cause_no_control_traffic():
     routers = "gateway0", "gateway1", "relay0", "relay1"
     links = [[a, b, 12, 0] for a, b in combinations(routers, 2)]
@@ -44,6 +45,7 @@ def test_noisy_signal_reports_cause_no_control_traffic():
     assert report_count <= 2 * 5  # Each relay reports every 720 to 900 s.
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(3))
 def test_handheld_behind_a_relay_notices_a_stopped_gateway_within_three_minutes(seed):
     simulation = create_simulation(seed, relay_count=1, startup_s=900, backbone=IDLE_BACKBONE)
@@ -80,6 +82,7 @@ def test_clone_in_radio_range_is_reported():
     assert ("duplicate_device", original.name) in list_alerts(original)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(3))
 def test_packet_that_went_toward_a_stopped_gateway_needs_no_retry_by_its_sender(seed):
     links = create_chain("gateway0", "relay0", "relay1", "handheld0") + create_chain(
@@ -102,6 +105,7 @@ def test_packet_that_went_toward_a_stopped_gateway_needs_no_retry_by_its_sender(
     simulation.wait_until(coordinator.list_inbox_contents)
 
 
+@pytest.mark.slow
 def test_relay_avoids_a_gateway_that_does_not_hear_it():
     links = create_chain("gateway0", "relay0", "relay1", "handheld0")
     links += [["gateway0", "relay1", 20, 0, -30, 1]]
@@ -111,6 +115,7 @@ def test_relay_avoids_a_gateway_that_does_not_hear_it():
         simulation.advance_time(600)
 
 
+@pytest.mark.slow
 def test_idle_handheld_that_is_driven_between_valleys_stays_reachable():
     links = [link for index in range(3) for link in create_chain(f"gateway{index}", f"relay{index}")]
     simulation = create_simulation(
@@ -141,6 +146,7 @@ def test_crowded_cell_proves_a_message_of_each_handheld(handheld_count):
     assert all(is_proven(*send) for send in sends)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("name", ["gateway0", "relay0"])
 def test_idle_handhelds_of_a_stopped_node_are_reachable_through_its_neighbor(name):
     links = RING_LINKS + [
@@ -156,6 +162,7 @@ def test_idle_handhelds_of_a_stopped_node_are_reachable_through_its_neighbor(nam
     simulation.assert_promises_kept()
 
 
+@pytest.mark.slow
 def test_handhelds_leave_a_relay_in_a_boot_loop_and_then_stay_silent():
     links = RING_LINKS + [
         [relay, f"handheld{index}", margin_db, 0]
@@ -169,6 +176,7 @@ def test_handhelds_leave_a_relay_in_a_boot_loop_and_then_stay_silent():
     assert not [item for item in list_transmissions(simulation, 1200) if item.node.startswith("handheld")]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("remaining_uplink_count", [1, 0])
 def test_adjacent_valleys_exchange_messages_without_their_uplinks(remaining_uplink_count):
     gateways = [f"gateway{index}" for index in range(4)]

@@ -51,6 +51,7 @@ def measure_flood_share(simulation, since_s):
     return airtime_s / (simulation.scheduler.now_s - since_s)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("target", [None, "handheld0", "gateway0", "coordinator0", "outsider0"])
 def test_messages_stay_on_time_under_every_flood_kind(target):
     simulation = create_simulation(outsider_count=1)
@@ -105,6 +106,7 @@ def test_retransmissions_do_not_use_the_allowance_for_an_outsiders_reply():
     assert gateway.get_node_status()["backbone"]["drops"]["rate_limited"] == 0
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("kind", get_args(FloodKind))
 def test_gateway_restarts_and_catches_up_while_its_address_is_flooded(kind):
     simulation = create_simulation(gateway_count=3)
@@ -141,6 +143,7 @@ def test_forged_proofs_neither_deliver_a_message_nor_block_the_real_proof():
     simulation.assert_promises_kept()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("disk", [None, "keep", "empty"])
 def test_replayed_uplink_traffic_never_reaches_the_radio(disk):
     simulation = create_simulation(gateway_count=3, outsider_count=1)
@@ -195,6 +198,7 @@ def test_oversized_and_endless_backbone_frames_are_discarded(name):
     simulation.assert_promises_kept()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("sender_name", ["handheld0", "coordinator1"])
 def test_member_that_sends_without_pause_delays_nobody_else(sender_name):
     simulation = create_simulation(handheld_count=3, coordinator_count=2, relay_count=1)

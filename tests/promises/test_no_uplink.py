@@ -19,6 +19,7 @@ def test_handhelds_of_a_partition_reach_each_other(fault):
     simulation.assert_promises_kept()
 
 
+@pytest.mark.slow
 def test_messages_for_outside_wait_without_airtime_and_drain_without_a_storm():
     simulation = create_simulation(handheld_count=20, outsider_count=1, startup_s=600)
     simulation.runner.start_fault("uplink_outage", "gateway0")

@@ -37,6 +37,7 @@ def create_saturated_district(**options):
     return simulation
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("duty_cycle_percent", [100, 10])
 def test_routine_order_passes_the_backlog_of_a_contact_s_retries(duty_cycle_percent):
     simulation = create_saturated_district(radio={"duty_cycle_percent": duty_cycle_percent})
@@ -48,6 +49,7 @@ def test_routine_order_passes_the_backlog_of_a_contact_s_retries(duty_cycle_perc
 BEHIND_RELAYS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the relays are saturated too")
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("relay_count", [0, pytest.param(2, marks=BEHIND_RELAYS)])
 def test_handhelds_get_their_texts_out_during_a_contact_s_retries(relay_count):
     for seed in 1, 2, 3:
@@ -60,6 +62,7 @@ def test_handhelds_get_their_texts_out_during_a_contact_s_retries(relay_count):
         simulation.wait_until(lambda sends=sends: all(is_proven(*send) for send in sends), timeout_s=300)
 
 
+@pytest.mark.slow
 def test_outsider_s_proof_overtakes_the_backlog_of_its_retries():
     simulation = create_saturated_district()
     handheld, outsider = simulation.handhelds[0], simulation.outsiders[0]
@@ -69,6 +72,7 @@ def test_outsider_s_proof_overtakes_the_backlog_of_its_retries():
     simulation.wait_until(lambda: is_proven(handheld, message_id), timeout_s=60)  # The backlog takes 120 s.
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", [1, 2, 3])
 def test_admitted_long_replies_survive_lost_fragments_in_a_backlog(seed):
     simulation = create_simulation(seed, outsider_count=1, relay_count=1, loss=0.1)

@@ -24,6 +24,7 @@ REDUNDANT_LINKS = [
 ]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("disk", DISKS)
 def test_idle_handheld_is_reachable_after_gateway_restart(disk):
     simulation = create_simulation(gateway_count=3, handheld_count=3, outsider_count=1, startup_s=1)
@@ -37,6 +38,7 @@ def test_idle_handheld_is_reachable_after_gateway_restart(disk):
     simulation.assert_promises_kept()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(10))
 def test_lone_gateway_relearns_an_idle_handheld_by_radio(seed):
     simulation = create_simulation(seed, loss=0.2, startup_s=300)
@@ -47,6 +49,7 @@ def test_lone_gateway_relearns_an_idle_handheld_by_radio(seed):
     simulation.assert_promises_kept()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("disk", ["keep", "empty"])
 def test_twelve_gateways_restart_at_once(disk):
     simulation = create_simulation(gateway_count=12, handheld_count=12)
@@ -58,6 +61,7 @@ def test_twelve_gateways_restart_at_once(disk):
     simulation.assert_promises_kept()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("fault", ["crash", "pause", "uplink_outage"])
 @pytest.mark.parametrize("priority", [{}, {"priority": "emergency"}])
 def test_handheld_with_traffic_fails_over_to_another_gateway(fault, priority):
@@ -67,6 +71,7 @@ def test_handheld_with_traffic_fails_over_to_another_gateway(fault, priority):
     simulation.assert_promises_kept()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("parent", ["gateway0", "relay0"])
 def test_idle_handheld_fails_over_to_another_gateway(parent):
     links = (
@@ -78,6 +83,7 @@ def test_idle_handheld_fails_over_to_another_gateway(parent):
     simulation.assert_promises_kept()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("fault", ["crash", "pause", "uplink_outage"])
 def test_handheld_that_left_a_failed_gateway_is_reachable_before_and_after_its_return(fault):
     simulation = create_simulation(gateway_count=3, handheld_count=3)
@@ -99,6 +105,7 @@ def test_idle_handheld_is_reachable_after_moving_to_another_valley():
     simulation.assert_promises_kept()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("delay_s", [0, 1, 20, 400])
 @pytest.mark.parametrize("is_notice_lost", [False, True])
 def test_late_packet_through_the_old_gateway_does_not_undo_a_move(delay_s, is_notice_lost):
@@ -167,6 +174,7 @@ def test_false_report_by_a_child_relay_is_corrected():
     assert_delivered(simulation, simulation.coordinators[0], simulation.handhelds[0])
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("false_root", ["gateway0", "gateway1"])
 @pytest.mark.parametrize("disconnected_node", ["relay1", "handheld0"])
 def test_false_report_is_corrected_when_the_detach_notice_is_lost(false_root, disconnected_node):
@@ -229,6 +237,7 @@ def test_district_fails_over_to_a_second_hub_and_back():
     simulation.assert_promises_kept()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("name", ["gateway0", "relay0", "handheld0", "coordinator0"])
 def test_paused_node_resumes(name):
     simulation = create_simulation(relay_count=1)
@@ -258,6 +267,7 @@ def test_gateway_forwards_the_reply_that_reached_its_socket_during_a_pause(pause
     simulation.assert_promises_kept()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("name", ["gateway0", "relay2"])
 @pytest.mark.parametrize("uptime_s", [3, 20])
 def test_traffic_avoids_a_node_in_a_boot_loop(name, uptime_s):
@@ -273,6 +283,7 @@ def test_traffic_avoids_a_node_in_a_boot_loop(name, uptime_s):
     simulation.assert_promises_kept()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("name", ["handheld0", "coordinator0"])
 @pytest.mark.parametrize("error_s", [-50 * YEAR_S, 10 * YEAR_S])
 def test_wrong_clock_changes_only_creation_times(name, error_s):
@@ -288,6 +299,7 @@ def test_wrong_clock_changes_only_creation_times(name, error_s):
     assert len(violations) == 2 and all("wrong creation time" in item["detail"] for item in violations)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(3))
 def test_idle_handheld_of_a_large_roster_joins_promptly_after_a_late_power_on(seed):
     simulation = create_simulation(seed, handheld_count=160, startup_s=0)

@@ -17,6 +17,7 @@ def count_links(simulation):
     return simulation.gateways[0].get_node_status()["whitelist"]["links"]["count"]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("kind", "rate_per_s"), [("data", 1), ("data", 50), ("link_request", 1)])
 @pytest.mark.parametrize("is_flood_first", [False, True])
 def test_replies_are_on_time_under_a_targeted_flood(kind, rate_per_s, is_flood_first):
@@ -36,6 +37,7 @@ def test_replies_are_on_time_under_a_targeted_flood(kind, rate_per_s, is_flood_f
     assert (report["messages"]["delivered"], report["on_time_share"], report["violations"]) == (15, 1, [])
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", [*range(1, 6), 23, 174, 199])
 def test_reply_link_is_ready_30_s_after_its_request(seed):
     simulation = create_simulation(seed, handheld_count=1, outsider_count=1)
@@ -50,6 +52,7 @@ def test_reply_link_is_ready_30_s_after_its_request(seed):
     simulation.wait_until(lambda: links.find_reply_link(public_key), timeout_s=30)
 
 
+@pytest.mark.slow
 def test_reply_link_is_replaced_after_a_gateway_restart_and_ends_with_the_contact():
     simulation = create_simulation(outsider_count=1, relay_count=1)
     handheld, outsider = simulation.handhelds[0], simulation.outsiders[0]

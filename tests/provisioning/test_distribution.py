@@ -39,6 +39,7 @@ def test_district_without_updates_sends_no_update_frame():
     assert all(parse_frame(frame).update is None for frame in list_frames(simulation))
 
 
+@pytest.mark.slow
 def test_congestion_slows_update_frames_but_a_revocation_still_spreads(monkeypatch):
     frame_counts = []
     for level in 0.0, 5.0:
@@ -52,6 +53,7 @@ def test_congestion_slows_update_frames_but_a_revocation_still_spreads(monkeypat
     assert frame_counts[1] < 0.8 * frame_counts[0]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("level", "minimum_s", "maximum_s"), [(0, 8, 16), (3, 17, 30), (7.5, 31, 78)])
 def test_advertisements_back_off_and_a_revocation_still_spreads(monkeypatch, level, minimum_s, maximum_s):
     monkeypatch.setattr(RadioNetwork, "congestion_level", level)
@@ -68,6 +70,7 @@ def test_advertisements_back_off_and_a_revocation_still_spreads(monkeypatch, lev
     assert minimum_s <= max(intervals_s) <= maximum_s
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("publisher", ["coordinator0", "handheld0"])
 def test_revoked_handheld_is_excluded_while_others_keep_delivering(publisher):
     simulation = create_district()
@@ -97,6 +100,7 @@ def test_revoked_handheld_is_excluded_while_others_keep_delivering(publisher):
     simulation.assert_promises_kept()
 
 
+@pytest.mark.slow
 def test_revoked_handheld_that_claims_another_address_gets_no_key_and_no_route():
     simulation = create_district()
     absent, lost, _ = simulation.handhelds
@@ -114,6 +118,7 @@ def test_revoked_handheld_that_claims_another_address_gets_no_key_and_no_route()
     assert status["radio"]["frames_received"] == 0
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("mtu_bytes", [96, 500])
 def test_member_that_was_off_and_wiped_routers_rejoin_after_two_epochs(mtu_bytes):
     simulation = create_district(radio={"mtu_bytes": mtu_bytes})
@@ -135,6 +140,7 @@ def test_member_that_was_off_and_wiped_routers_rejoin_after_two_epochs(mtu_bytes
     simulation.assert_promises_kept()
 
 
+@pytest.mark.slow
 def test_wiped_gateway_restores_its_whitelist_before_it_goes_online():
     simulation = create_district()
     gateway, (base,) = simulation.gateways[1], simulation.coordinators
@@ -151,6 +157,7 @@ def test_wiped_gateway_restores_its_whitelist_before_it_goes_online():
     simulation.assert_promises_kept()
 
 
+@pytest.mark.slow
 def test_gateways_can_be_added_and_revoked():
     simulation = create_district(gateway_count=3)
     (base,) = simulation.coordinators
@@ -162,6 +169,7 @@ def test_gateways_can_be_added_and_revoked():
     simulation.assert_promises_kept()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("key_age_s", [200, KEY_SWITCH_AGE_S + 200])
 def test_relay_that_restarts_during_the_transition_forwards_and_retires_the_old_key(key_age_s):
     simulation = create_district()
@@ -189,6 +197,7 @@ def provision_replacement(simulation, node, directory):
     boot_as(node, identity, load_node(directory).membership)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("name", ["handheld1", "relay1"])
 @pytest.mark.parametrize(
     ("key_age_s", "key_epoch"),

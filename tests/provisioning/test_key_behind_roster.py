@@ -33,6 +33,7 @@ def test_relay_takes_a_revocation_from_its_parent_beside_a_stronger_handheld():
     simulation.wait_until(lambda: membership.roster.is_revoked(lost.address), 300)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("margin_db", [10, 30])
 def test_handheld_takes_the_key_from_a_relay_with_an_older_roster(margin_db):
     simulation = revoke_after_additions(margin_db)
@@ -76,6 +77,7 @@ def test_key_overtakes_the_additions_after_eight_lost_early_grants(name):
     assert len(lost_grants) == 8
 
 
+@pytest.mark.slow
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="requests and grants collide on every hop")
 def test_revocation_crosses_a_busy_chain_of_relays_in_five_minutes():
     links = create_links([4, 6, 6, 4], ["gateway0", "relay0", "relay1", "relay2"], loss=0.05)

@@ -93,6 +93,7 @@ def test_handheld_that_gets_a_second_key_after_its_switch_stays_reachable():
     assert_texts_are_exchanged(simulation, handheld, simulation.coordinators[0])
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("name", ["gateway0", "handheld0", "coordinator1"])
 def test_late_publication_at_a_node_that_was_off_does_not_cut_it_off(name):
     simulation = create_district(links=CELL, coordinator_count=2)
@@ -226,6 +227,7 @@ def test_handheld_without_a_relay_shows_the_sos_of_a_member_whose_addition_it_mi
     assert_sos_is_shown(simulation, added, absent, timeout_s=420)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("publication_count", "epoch_count"), [(1, 4), (1, 30), (12, 1)])
 def test_many_replacements_keep_the_key_in_use(publication_count, epoch_count):
     simulation = create_district(links=CELL, radio={"mtu_bytes": 96})
@@ -238,6 +240,7 @@ def test_many_replacements_keep_the_key_in_use(publication_count, epoch_count):
         assert node.node.updater.list_district_keys()[0] == simulation.district.district_key
 
 
+@pytest.mark.slow
 def test_relay_resumes_the_age_of_each_key_from_its_directory(tmp_path):
     simulation = create_district(links=create_chain("relay0", "handheld0"))
     district, (relay,) = simulation.district, simulation.relays
@@ -256,6 +259,7 @@ def test_relay_resumes_the_age_of_each_key_from_its_directory(tmp_path):
     assert observed_epochs == [[0, 1], [0, 2, 1], [1, 2, 0], [2, 1, 0], [2, 1], [2], [2], [2]]
 
 
+@pytest.mark.slow
 def test_sos_of_a_handheld_that_was_off_at_the_retirement_reaches_only_members():
     simulation = create_district(links=CELL)
     sender, neighbor, lost = simulation.handhelds
@@ -272,6 +276,7 @@ def test_sos_of_a_handheld_that_was_off_at_the_retirement_reaches_only_members()
     assert not lost.list_inbox_contents()
 
 
+@pytest.mark.slow
 def test_later_replacements_and_restarts_do_not_prolong_the_first_key():
     simulation = create_district(links=CELL)
     for duration_s in 1500, 1500, 700:

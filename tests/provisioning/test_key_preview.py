@@ -36,6 +36,7 @@ def send_callout(simulation):
     call_node(base, GroupService(base.node.messenger).send_group_message, None, "Muster", is_callout=True)
 
 
+@pytest.mark.slow
 def test_each_member_of_the_cell_but_the_revoked_one_gets_one_preview_and_later_a_grant(simulation):
     lost, *running = simulation.handhelds[:RUNNING_COUNT]
     for _ in range(2):
@@ -51,6 +52,7 @@ def test_each_member_of_the_cell_but_the_revoked_one_gets_one_preview_and_later_
     assert {(membership.key_epoch, membership.previewed_key) for membership in memberships} == {(1, b"")}
 
 
+@pytest.mark.slow
 def test_no_preview_is_sent_without_a_broadcast_or_for_a_late_one(simulation):
     simulation.advance_time(KEY_SWITCH_AGE_S / 2 + 10)
     send_callout(simulation)

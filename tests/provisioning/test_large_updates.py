@@ -86,6 +86,7 @@ def test_relay_refuses_a_device_within_minutes_of_a_revocation_that_follows_many
     assert roster.is_revoked(lost.address)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("addition_count", "delay_s", "percent"), [(6, 0, 10), (120, 200, 100)])
 def test_revocation_overtakes_additions_at_every_relay(addition_count, delay_s, percent):
     simulation = create_district(radio={"duty_cycle_percent": percent})
@@ -101,6 +102,7 @@ def test_revocation_overtakes_additions_at_every_relay(addition_count, delay_s, 
     assert not member.list_inbox_contents()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("revocation_count", [42, 43, 130])
 def test_dozens_of_revocations_overtake_additions(revocation_count):
     simulation = create_district(links=None, relay_count=1, handheld_count=revocation_count, startup_s=0)

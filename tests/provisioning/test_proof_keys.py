@@ -59,6 +59,7 @@ def test_provisioned_added_and_joining_endpoints_have_listed_keys(nodes_director
     assert all(map(has_listed_key, ["d/nodes/base", "d/nodes/desk", "air"]))
 
 
+@pytest.mark.slow
 def test_card_of_an_existing_coordinator_upgrades_a_roster_of_format_1():
     with run_hub() as hub_address:
         with (

@@ -89,6 +89,7 @@ def test_signed_roster_that_assigns_the_command_address_is_refused(monkeypatch):
         Roster(data, AUTHORITY.public_key)
 
 
+@pytest.mark.slow
 def test_key_epochs_and_roster_numbers_end_with_an_error():
     roster = extend_roster(create_roster(1), *[KEY_REPLACEMENT] * KEY_EPOCH_MAX)
     with pytest.raises(MalformedPacketError, match="4095 key replacements"):

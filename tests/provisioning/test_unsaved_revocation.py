@@ -75,6 +75,7 @@ def boot_on_full_disk(simulation, node, directory, disk_type=FullDisk):
     return membership.store
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("name", ["relay1", "handheld0"])
 @pytest.mark.parametrize("is_restarted", [False, True])
 def test_revocation_applies_on_a_full_disk_and_is_saved_later(tmp_path, name, is_restarted):
@@ -109,6 +110,7 @@ def test_handheld_saves_its_own_revocation_once_it_has_space(tmp_path):
     assert load_node(tmp_path / "node").membership.is_revoked
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("name", ["gateway0", "relay0", "relay1", "coordinator0"])
 def test_full_disk_on_the_path_cuts_off_only_the_revoked_handheld(name):
     simulation = create_district()
@@ -124,6 +126,7 @@ def test_full_disk_on_the_path_cuts_off_only_the_revoked_handheld(name):
     assert lost.host.membership.key_epoch == 0
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("name", ["gateway0", "relay1"])
 def test_router_with_a_full_disk_accepts_additions_and_forwards_the_roster(tmp_path, name):
     simulation = create_district()

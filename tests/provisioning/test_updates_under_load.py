@@ -13,6 +13,7 @@ def simulation():
     return create_district(startup_s=600)
 
 
+@pytest.mark.slow
 def test_new_key_reaches_every_node_while_messages_stay_on_time(simulation):
     publish_changes(simulation.district, simulation.coordinators[0].host, KEY_REPLACEMENT)
     records = run_traffic(simulation, 900, 400)
@@ -21,6 +22,7 @@ def test_new_key_reaches_every_node_while_messages_stay_on_time(simulation):
     assert compute_on_time_share(records) >= 0.9
 
 
+@pytest.mark.slow
 def test_clone_under_another_gateway_is_reported(simulation):
     original, computer = simulation.handhelds.pop(12), simulation.handhelds.pop(18)
     boot_as(computer, simulation.district.identities[original.name], original.host.membership)

@@ -11,6 +11,7 @@ HANDHELD_BETWEEN = create_chain("gateway0", "handheld0", "relay0", "gateway1")
 RELAY_BETWEEN = create_chain("gateway0", "relay0", "relay1", "gateway1") + create_chain("relay0", "handheld0")
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("links", [HANDHELD_BETWEEN, RELAY_BETWEEN])
 def test_idle_handheld_moves_to_the_tree_that_reaches_a_coordinator(links):
     simulation = create_simulation(links=links, backbone=IDLE_BACKBONE)
@@ -21,6 +22,7 @@ def test_idle_handheld_moves_to_the_tree_that_reaches_a_coordinator(links):
     assert_delivered(simulation, simulation.coordinators[0], simulation.handhelds[0])
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("links", [HANDHELD_BETWEEN, RELAY_BETWEEN])
 def test_absence_of_every_coordinator_changes_no_route(links):
     simulation = create_simulation(links=links, backbone=IDLE_BACKBONE, startup_s=600)

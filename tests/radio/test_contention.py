@@ -55,6 +55,7 @@ def test_messages_stay_on_time_while_the_load_changes():
     assert compute_on_time_share(records) >= 0.95
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("options", [{"is_plain_tnc": True}, {"radio": {"duty_cycle_percent": 10}}], ids=str)
 def test_limited_radios_deliver_every_message(options):
     simulation = create_district(**options)
@@ -88,6 +89,7 @@ def test_long_texts_and_traffic_are_delivered_on_other_radios(radio, load_per_ho
     assert not simulation.create_report()["frames"].keys() & {"oversized", "queue_full"}
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     "options", [{"fading": FIELD_FADING._asdict()}, {"extra_preamble_s": 0.3}], ids=["fading", "slow_modem"]
 )
@@ -123,6 +125,7 @@ def test_burst_of_a_single_sender_is_delivered():
     wait_until_proven(simulation)
 
 
+@pytest.mark.slow
 def test_overload_passes_emergencies_and_clears():
     simulation = create_busy_district()
     run_traffic(simulation, 240, 3000)

@@ -2,6 +2,7 @@
 
 from itertools import combinations
 
+import pytest
 from support.radio_mesh import RadioMesh, create_settled_mesh
 from support.simulation import create_chain, create_simulation
 from support.traffic import assert_delivered, is_proven, list_transmissions
@@ -37,6 +38,7 @@ def test_few_handhelds_of_a_large_roster_register_soon_on_an_idle_channel():
     assert all(mesh["g0"].radio.has_route(mesh[f"h{index}"].short_address) for index in range(4))
 
 
+@pytest.mark.slow
 def test_power_on_of_forty_relays_in_range_of_each_other_leaves_airtime():
     names = [*(f"gateway{index}" for index in range(12)), *(f"relay{index}" for index in range(28))]
     links = [[a, b, 20, 0] for a, b in combinations(names, 2)]

@@ -8,6 +8,7 @@ from ridgemesh.core.radio_packet import PacketKind
 from ridgemesh.radio.wire.frame import extract_packets
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("index", [0, 1], ids=["below_gateway", "below_relay"])
 @pytest.mark.parametrize("loss_count", [0, 1, 2])
 def test_lost_proof_is_repeated_on_its_last_hop_only(index, loss_count):

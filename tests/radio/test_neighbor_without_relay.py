@@ -5,6 +5,7 @@ from support.simulation import create_chain, create_simulation
 from support.traffic import assert_delivered, reboot_nodes
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("priority", ["normal", "emergency"])
 @pytest.mark.parametrize("direction", [1, -1])
 @pytest.mark.parametrize("has_older_timebase", [False, True])

@@ -15,6 +15,7 @@ def list_message_senders(mesh):
     }
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(5))
 @pytest.mark.parametrize("is_plain_tnc", [False, True])
 def test_packets_cross_a_chain_of_five_relays_in_both_directions(seed, is_plain_tnc):

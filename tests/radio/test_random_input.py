@@ -195,6 +195,7 @@ def test_nodes_survive_random_items(seed):
     assert not any("oversized" in modem.counters for modem in simulation.runner.medium.modems.values())
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("limit_factor", [1, 2], ids=["valid_maximum", "field_maximum"])
 def test_nodes_survive_a_beacon_with_the_highest_mesh_time(limit_factor):
     generator = create_generator()

@@ -7,6 +7,7 @@ from support.traffic import assert_delivered, is_proven, list_radio_packets, reb
 from ridgemesh.core.radio_packet import PacketKind
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(3))
 def test_handheld_repeats_a_message_that_a_restart_of_its_relay_has_erased(seed):
     simulation = create_simulation(seed, relay_count=1, handheld_count=1, startup_s=3000)

@@ -41,6 +41,7 @@ def test_packets_for_an_absent_handheld_hold_no_other_message_back():
 
 
 # Seeds 14, 29 and 47 have many collisions. In seed 138, two frames of the gateway have the same id.
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", [*range(3), 14, 29, 47, 138])
 def test_replies_that_are_sent_once_reach_a_handheld_behind_relays_after_a_restart(seed):
     simulation = create_simulation(seed, relay_count=2, gateway_count=2, handheld_count=1, outsider_count=1)

@@ -51,6 +51,7 @@ def test_handheld_behind_a_relay_of_a_post_reaches_an_outsider():
     assert is_proven(handheld, message_id)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("restarted_gateway", [None, "gateway0", "gateway1"])
 @pytest.mark.parametrize("topology", TOPOLOGIES)
 def test_handheld_converses_with_a_coordinator_and_outsiders_on_both_hubs(
@@ -75,6 +76,7 @@ def test_handheld_converses_with_a_coordinator_and_outsiders_on_both_hubs(
     assert_two_way_contact(simulation, handheld, coordinator, 120)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("relays", [[], RELAYS[:1]])
 def test_gateway_on_a_hub_without_a_coordinator_relays_through_its_neighbor(relays, seed=1):
     links = create_chain("gateway1", "gateway0", *relays, "handheld0")
@@ -92,6 +94,7 @@ def test_gateway_on_a_hub_without_a_coordinator_relays_through_its_neighbor(rela
     assert_delivered(simulation, coordinator, handheld)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("text_bytes", [10, 110])  # The longer text needs fragments.
 def test_gateway_that_joins_another_tree_still_reaches_handhelds_on_its_own_hub(text_bytes, seed=1):
     links = create_chain("handheld1", "gateway1", "gateway0", "handheld0")
@@ -130,6 +133,7 @@ def assert_order_and_reply_arrive(simulation, timeout_s):
     simulation.wait_until(lambda: all(is_proven(*send) for send in sends), timeout_s)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("relays", [[], RELAYS[:1]])
 @pytest.mark.parametrize("disk", ["keep", "wipe"])
 def test_restarted_gateway_rejoins_the_other_tree_at_once(disk, relays, seed=1):
@@ -186,6 +190,7 @@ def start_post_beside_two_gateways(links, seed=1):
     return simulation
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("text_bytes", [10, 110])
 @pytest.mark.parametrize(
     "links",
@@ -205,6 +210,7 @@ def test_handheld_in_the_tree_of_a_post_converses_with_a_handheld_on_the_other_h
     assert_two_way_contact(simulation, handheld, *simulation.coordinators)
 
 
+@pytest.mark.slow
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a root forwards nothing to another hub")
 @pytest.mark.parametrize("recipient", ["outsider0", "handheld1"])
 def test_handheld_that_hears_only_the_post_reaches_the_other_hub(recipient):

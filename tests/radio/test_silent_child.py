@@ -7,6 +7,7 @@ from support.simulation import create_chain, create_simulation
 from support.traffic import assert_two_way_contact
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(3))
 def test_other_handheld_stays_in_contact(seed):
     links = create_chain("handheld0", "gateway0", "relay0")

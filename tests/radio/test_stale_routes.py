@@ -7,6 +7,7 @@ from support.traffic import assert_delivered, list_radio_packets, reboot_nodes
 from ridgemesh.core.radio_packet import Packet, PacketKind
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("false_root", ["gateway0", "gateway1"])
 @pytest.mark.parametrize("disconnected_node", ["relay1", "handheld0"])
 @pytest.mark.parametrize("has_local_traffic", [False, True])
@@ -27,6 +28,7 @@ def test_idle_handheld_is_found_after_a_late_update(false_root, disconnected_nod
     simulation.assert_promises_kept()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(3))
 @pytest.mark.parametrize("new_relay", ["relay0", "gateway1"])
 def test_former_relay_does_not_take_a_handheld_back_with_its_list(new_relay, seed):
@@ -55,6 +57,7 @@ def test_relay_repeats_an_update_that_it_had_to_drop():
     assert_delivered(simulation, simulation.coordinators[0], handheld, 360)
 
 
+@pytest.mark.slow
 def test_idle_district_stops_reporting_its_handhelds():
     simulation = create_simulation(relay_count=2, handheld_count=12, startup_s=900)
     simulation.advance_time(2400)

@@ -7,6 +7,7 @@ from support.cluster_scenarios import create_send, write_scenario
 from ridgemesh.cli.sim import command
 
 
+@pytest.mark.slow
 def test_battery_life_follows_from_the_trace_and_the_stated_currents(tmp_path):
     path, trace_path = write_scenario(tmp_path, 120, [create_send(60, "team", "base")]), tmp_path / "trace"
     arguments = [

@@ -178,6 +178,7 @@ def test_p4_gateway_that_forwards_without_a_mention(recipient, payload, detail):
     assert_violation(simulation, "P4", "gateway0", detail)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("peer_name", ["coordinator0", "outsider0"])
 @pytest.mark.parametrize(("delay_s", "is_restarted"), [(60, True), (1700, False), (1900, False)])
 def test_p5_gateway_that_loses_contacts(peer_name, delay_s, is_restarted):
@@ -208,6 +209,7 @@ def test_p5_gateway_that_drops_outsider_proofs_or_path_responses(packet_type):
     assert_violation(simulation, "P5", "gateway0", "dropped a reply")
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("cause", ["other_traffic", "other_flood", "earlier_flood"])
 def test_p5_unrelated_load_does_not_exempt_a_dropped_reply(cause):
     simulation = create_simulation(outsider_count=1)
@@ -230,6 +232,7 @@ def test_p5_unrelated_load_does_not_exempt_a_dropped_reply(cause):
     assert_violation(simulation, "P5", "gateway0", "dropped a reply for handheld0")
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("is_busy", [False, True])
 @pytest.mark.parametrize("is_dropped", [False, True])
 def test_p5_gateways_that_drop_replies_for_a_moved_handheld(is_dropped, is_busy):

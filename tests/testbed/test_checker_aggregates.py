@@ -77,6 +77,7 @@ def test_gateway_may_reorder_an_aggregate_that_it_relays(monkeypatch, is_receive
     assert bool(simulation.create_report()["violations"]) != is_received
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("transform_shares", "promise", "detail"),
     [

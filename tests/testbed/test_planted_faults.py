@@ -133,6 +133,7 @@ def test_catch_up_that_takes_90_seconds(monkeypatch):
     assert any("was not online" in detail for detail in exchange_after_restart(simulation))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("expiring_kind", "expected_detail"),
     [
@@ -182,6 +183,7 @@ def create_duty_limited_simulation():
     return simulation
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("fault", [None, "drop", "early refusal"])
 def test_outsiders_replies_under_a_low_duty_cycle(monkeypatch, fault):
     """A queue that the duty cycle cannot drain excuses only the packets that it made the gateway refuse."""
@@ -198,6 +200,7 @@ def test_outsiders_replies_under_a_low_duty_cycle(monkeypatch, fault):
     assert fault or simulation.runner.recorder.boundary.count_reply_outcomes()["congested"]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("duty_cycle_percent", "queued_bytes_max"), [(100, 1600), (100, 3000), (10, 1550)])
 def test_refusals_before_the_queue_is_full(monkeypatch, duty_cycle_percent, queued_bytes_max):
     simulation = create_simulation(

@@ -74,6 +74,7 @@ def test_every_role_is_provisioned_with_the_radio_and_the_shared_token(tmp_path,
     assert node.config.modem is None or node.config.radio == FAST_SCENARIO.radio
 
 
+@pytest.mark.slow
 def test_client_repeats_a_request_whose_response_ends_in_its_headers(monkeypatch):
     truncated_responses = [b"HTTP/1.0 200 OK\r\n"]
 

@@ -3,6 +3,8 @@
 from contextlib import nullcontext
 from io import StringIO
 
+import pytest
+
 from ridgemesh.core.result_cache import cache_in_simulation, enable_result_caches
 from ridgemesh.testbed.scenario.generator import GeneratorOptions, generate_scenario
 from ridgemesh.testbed.scenario.model import parse_scenario
@@ -17,6 +19,7 @@ def test_results_are_shared_only_while_enabled():
     assert create_list(1) is not create_list(1)
 
 
+@pytest.mark.slow
 def test_trace_is_the_same_without_caches(monkeypatch):
     options = GeneratorOptions(
         load=300,

@@ -120,6 +120,7 @@ def test_unreadable_file_is_an_input_error(tmp_path, name, data, expected_messag
     assert expected_message in result.output
 
 
+@pytest.mark.slow
 @settings(derandomize=True, max_examples=200, deadline=None)
 @given(
     st.sampled_from([(event, key) for event in (SEND, CRASH, FLOOD) for key in event]),

@@ -47,6 +47,7 @@ def submit_backlog(sender, kind):
         messenger.send_notice(addresses, notice, network.now_s, 3600, False)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(12))
 def test_absent_recipients_delay_no_sos_and_block_no_reachable_member(seed):
     random = Random(seed)
@@ -84,6 +85,7 @@ def test_sos_does_not_wait_for_unanswered_emergency_texts_to_its_own_recipient()
     assert sender.get_message_status(alert.message) == "delivered"
 
 
+@pytest.mark.slow
 def test_group_message_goes_first_to_the_member_that_was_heard_before_a_restart():
     network = create_network(1, absent_count=130)
     _, sender, member = network.endpoints[:3]
@@ -112,6 +114,7 @@ def send_callout(coordinator, text):
     call_node(coordinator, service.send_group_message, None, text, is_callout=True)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("seed", "trigger"), [(0, "long text"), (1, "restart"), (2, "takeover")])
 def test_order_is_delivered_behind_a_callout_to_absent_members(seed, trigger):
     simulation = create_district(seed)
@@ -128,6 +131,7 @@ def test_order_is_delivered_behind_a_callout_to_absent_members(seed, trigger):
     simulation.wait_until(lambda: sender.get_status(order.message_id) == "delivered", timeout_s=30)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("off_s", [30, 900], ids=["proof deferred", "repair queued"])
 def test_callout_is_resent_when_its_recipient_attaches(off_s):
     simulation = create_district(1)
@@ -152,6 +156,7 @@ def test_long_callout_goes_first_to_members_that_attached_before_the_coordinator
     simulation.wait_until(lambda: all(member.list_inbox_contents() for member in members), timeout_s=120)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("seed", "trigger"), [(1, "long text"), (2, "restart")])
 def test_handheld_s_unicast_group_message_soon_reaches_a_member_that_it_never_heard(seed, trigger):
     simulation, sender, members = create_sparse_district(seed=seed)
@@ -182,6 +187,7 @@ def send_group_text(sender, text):
     call_node(sender, GroupService(sender.node.messenger).send_group_message, None, text)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("fault", "relay_count"), [("uplink_outage", 0), ("crash", 2)])
 @pytest.mark.parametrize("text", ["Meet at the hut", LONG_TEXT], ids=["short", "long"])
 def test_group_message_without_an_uplink_soon_reaches_a_member_that_it_never_heard(fault, relay_count, text):
@@ -192,6 +198,7 @@ def test_group_message_without_an_uplink_soon_reaches_a_member_that_it_never_hea
     simulation.wait_until(lambda: all(member.list_inbox_contents() for member in members), timeout_s=300)
 
 
+@pytest.mark.slow
 def test_presence_query_is_repeated_for_other_trees_when_the_uplink_returns():
     simulation, sender, members = create_sparse_district(gateway_count=2)
     simulation.runner.start_fault("uplink_outage", "gateway0")

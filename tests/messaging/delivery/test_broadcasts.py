@@ -75,6 +75,7 @@ def create_broadcast(simulation, context):
     return Broadcaster(context, None).create_broadcast(list(filter(None, members)), record, 3600)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("sender", ["coordinator0", "handheld0"])
 def test_callout_is_proven_after_a_bounded_number_of_copies_in_cells_with_members(simulation, sender):
     send_callout(simulation, sender)
@@ -108,6 +109,7 @@ def test_checker_reports_a_broadcast_for_a_group_that_was_not_mentioned(simulati
     assert [violation["node"] for violation in violations if violation["promise"] == "P4"] == ["gateway1"]
 
 
+@pytest.mark.slow
 def test_unicast_repairs_a_missed_broadcast_and_a_lost_proof_and_an_absent_member_fails(simulation):
     late, restarted, absent = simulation.handhelds[:3]
     simulation.crash_node(late)
@@ -208,6 +210,7 @@ def count_attempts(simulation):
     return simulation.coordinators[0].get_node_status()["messages"]["attempts"]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("has_restart", [False, True])
 def test_absent_members_share_one_allowance_for_attempts(depleted_simulation, has_restart):
     simulation, base = depleted_simulation, depleted_simulation.coordinators[0]
@@ -237,6 +240,7 @@ def test_copy_for_an_absent_member_is_not_retransmitted(simulation):
     assert simulation.nodes["handheld20"].list_inbox_contents()
 
 
+@pytest.mark.slow
 def test_repeated_broadcast_reaches_members_that_start_late(depleted_simulation):
     simulation = depleted_simulation
     with patch("ridgemesh.messaging.delivery.repairs.RepairQueue.add_repair"):
@@ -249,6 +253,7 @@ def test_repeated_broadcast_reaches_members_that_start_late(depleted_simulation)
     simulation.assert_promises_kept()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("reason", ["proof", "revocation", "expiry"])
 def test_broadcast_is_not_repeated(depleted_simulation, reason):
     simulation, absent = depleted_simulation, depleted_simulation.handhelds[2]
@@ -275,12 +280,14 @@ def large_simulation():
     return create_simulation(links=links, startup_s=1200, backbone={"announces_per_s": 0.1})
 
 
+@pytest.mark.slow
 def test_mutually_hidden_members_of_a_large_group_need_no_repair(large_simulation):
     send_callout(large_simulation)
     assert wait_for_outcomes(large_simulation)["delivered"] == len(large_simulation.handhelds)
     assert count_attempts(large_simulation) == 0
 
 
+@pytest.mark.slow
 def test_unicast_repairs_the_proofs_of_a_cell_whose_relay_restarts(large_simulation):
     send_callout(large_simulation)
     large_simulation.advance_time(60)

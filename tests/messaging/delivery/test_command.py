@@ -128,6 +128,7 @@ def test_coordinator_that_is_revoked_after_a_merge_reads_nothing_later(network, 
     assert stolen.list_event_contents("shown") == ["before"]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("content", [LOCATION, "Glove found", LONG_TEXT], ids=["position", "text", "long"])
 def test_roster_without_a_command_key_warns_and_still_reaches_each_shift(content):
     with omit_command_key():
@@ -161,6 +162,7 @@ def test_roster_without_a_command_key_warns_and_still_reaches_each_shift(content
     assert not other.events
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(4))
 def test_messages_are_delivered_under_loss_and_shift_changes(network, sender, coordinators, seed):
     random = network.random

@@ -15,6 +15,7 @@ def call_sos_service(node, method, argument):
     return get_notice(alert.message).notice_id
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("online_count", [1, 20])
 def test_every_online_coordinator_follows_an_sos_that_is_sent_once(online_count):
     simulation = create_simulation(handheld_count=1, relay_count=1, coordinator_count=20)

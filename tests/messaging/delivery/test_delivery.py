@@ -92,6 +92,7 @@ def test_failure_is_final_and_a_late_proof_is_recorded_after_a_restart(network, 
     assert (message.status, message.proven_at_s, len(sender.events)) == ("failed", UTC_ORIGIN_S + 40, 1)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("has_source", [False, True])
 def test_late_proof_is_recorded_behind_many_newer_failures(network, sender, recipient, has_source):
     sender.has_route = False
@@ -204,6 +205,7 @@ def test_only_lost_fragments_are_resent(network, sender, recipient):
     assert (len(sizes), max(sizes)) == (40 + 2, 120)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(8))
 def test_each_message_is_shown_once_under_loss_duplication_reordering_and_restarts(seed):
     network = MemberNetwork(member_count=4, seed=seed)

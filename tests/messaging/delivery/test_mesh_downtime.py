@@ -42,6 +42,7 @@ def list_orders(handheld):
     ]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("sender_name", "downtime_s", "errors_s", "expected_status"),
     [
@@ -70,6 +71,7 @@ def test_expiry_ignores_a_clock_step_during_a_reboot(sender_name, downtime_s, er
     assert len(recipient.list_inbox_contents()) == (expected_status == "delivered")
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("is_clock_stopped", [False, True])
 @pytest.mark.parametrize("rebooted_name", ["handheld0", "coordinator1"])
 def test_countermand_of_the_next_shift_is_newest_after_a_reboot(rebooted_name, is_clock_stopped):
@@ -105,6 +107,7 @@ def set_connected(simulation, node, is_connected):
         simulation.runner.start_fault("uplink_outage", node.name)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("sender_name", ["handheld1", "coordinator0"])
 @pytest.mark.parametrize(
     ("downtime_s", "errors_s", "expected_status"),

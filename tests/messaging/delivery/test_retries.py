@@ -74,6 +74,7 @@ def test_newest_location_goes_first_and_none_is_discarded(network, sender, recip
     assert recipient.list_event_contents("shown") == [contents[index] for index in (3, 1, 0, 2)]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("has_route", [False, True])
 @pytest.mark.parametrize("report_recipients", [[1], [2, 3]])
 def test_text_goes_ahead_of_a_backlog_of_positions(report_recipients, has_route):
@@ -161,6 +162,7 @@ def test_timeout_adapts_to_slow_proofs(network, sender, recipient):
     assert len(network.list_packets(sender)) <= 22
 
 
+@pytest.mark.slow
 def test_coordinator_paces_a_burst_to_a_bottleneck_of_one_packet_per_second():
     network = MemberNetwork(member_count=61)
     coordinator, *handhelds = network.endpoints

@@ -2,11 +2,13 @@
 
 from random import Random
 
+import pytest
 from support.simulation import call_node, create_simulation
 
 from ridgemesh.incident.groups import GroupService
 
 
+@pytest.mark.slow
 def test_long_group_message_soon_reaches_an_unheard_coordinator():
     simulation = create_simulation(1, handheld_count=132, startup_s=0, backbone={"announces_per_s": 0.1})
     sender = simulation.handhelds[0]
@@ -32,6 +34,7 @@ def test_coordinator_s_long_group_message_soon_reaches_its_peer():
     simulation.wait_until(peer.list_inbox_contents, timeout_s=30)
 
 
+@pytest.mark.slow
 def test_coordinator_that_starts_after_a_broadcast_gets_its_copy_at_once():
     simulation = create_simulation(
         1, handheld_count=132, coordinator_count=2, startup_s=0, backbone={"announces_per_s": 0.1}

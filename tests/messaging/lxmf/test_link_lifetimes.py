@@ -106,6 +106,7 @@ def test_long_message_on_a_reply_link_overtakes_the_flood(simulation):
     assert gateway.get_node_status()["radio"]["queued_bytes"] > 500
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("is_valid", [False, True], ids=["decryptable junk", "a stranger's texts"])
 def test_flood_that_the_handheld_can_decrypt_opens_a_reply_link(simulation, is_valid):
     (gateway,), (handheld,), random = simulation.gateways, simulation.handhelds, Random(1)
@@ -138,6 +139,7 @@ def test_stranger_s_message_creates_no_whitelist_entry(simulation):
     assert simulation.gateways[0].node.boundary._outbound.refused_count == 0
 
 
+@pytest.mark.slow
 def test_finished_links_make_room_for_the_next_direct_reply():
     options = {"radio": {"bitrate_bps": 9600}, "backbone": {"announces_per_s": 0.1}}
     simulation = create_simulation(handheld_count=28, outsider_count=1, **options)

@@ -51,6 +51,7 @@ def restart_node(simulation, node):
     simulation.restart_node(node)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("direction", [1, -1])
 def test_link_is_shared_and_is_replaced_after_the_recipient_restarts(simulation, direction):
     sender, recipient = [*simulation.handhelds, *simulation.outsiders][::direction]
@@ -64,6 +65,7 @@ def test_link_is_shared_and_is_replaced_after_the_recipient_restarts(simulation,
     assert sorted(recipient.list_inbox_contents()) == ["first", "second", "third"]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("is_recipient_restarted", [False, True])
 def test_long_text_is_proven_only_when_whole_and_is_shown_once(simulation, is_recipient_restarted):
     (handheld,), (outsider,) = simulation.handhelds, simulation.outsiders
@@ -110,6 +112,7 @@ def test_only_a_signed_announce_sets_the_ratchet_and_stamp_cost(simulation, stam
         decrypt_with_identity(stranger, body)
 
 
+@pytest.mark.slow
 def test_conversation_keeps_the_address_prefix_until_it_pauses(simulation):
     (handheld,), (outsider,) = simulation.handhelds, simulation.outsiders
     sent_payloads = record_payloads(handheld)

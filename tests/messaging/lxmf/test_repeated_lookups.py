@@ -13,6 +13,7 @@ def announce_stamp_cost():
         yield
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("relay_count", [0, 1])
 def test_radio_takes_no_new_lookup_for_a_duplicate(relay_count):
     simulation = create_simulation(outsider_count=1, relay_count=relay_count)

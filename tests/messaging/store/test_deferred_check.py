@@ -105,6 +105,7 @@ def test_message_saved_after_a_long_unreadable_range_is_recovered(tmp_path, reci
         assert MessageStore(database).list_inbox()[0].content == "Found her"
 
 
+@pytest.mark.slow
 def test_free_list_that_names_a_page_in_use_is_found_before_the_first_write(tmp_path, monkeypatch):
     monkeypatch.setattr(damage, "_UNDEFERRED_PAGE_COUNT_MAX", 0)
     with closing(open_database(path := tmp_path / "messages")) as database:

@@ -207,6 +207,7 @@ def test_rows_survive_the_pages_above_them_and_the_header_of_their_own(path):
         assert start_on_file(path) == (texts, 1), f"{offset=}"
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("key", [b"i" * 32, b"pending"])
 def test_index_of_a_large_file_is_compared_with_its_table(path, key):
     with closing(open_database(path)) as database:

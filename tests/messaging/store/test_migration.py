@@ -3,6 +3,8 @@
 import sqlite3
 from contextlib import closing
 
+import pytest
+
 from ridgemesh.messaging.store.database import (
     SCHEMA_VERSION,
     open_database,
@@ -11,6 +13,7 @@ from ridgemesh.messaging.store.database import (
 )
 
 
+@pytest.mark.slow
 def test_migration_without_space_leaves_the_earlier_schema():
     versions = set()
     for free_page_count in range(0, 120, 4):

@@ -20,6 +20,7 @@ def accept_text(endpoint, sender, text="x" * 250):
     return accept_message(endpoint.messenger.context, message_id, sender, text, endpoint.get_utc_s(), False)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("address_count", "size_bytes_max"),
     [(1, quota.STRANGER_QUOTA_BYTES), (20_000, quota.ALL_STRANGERS_QUOTA_BYTES)],

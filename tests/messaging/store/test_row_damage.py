@@ -49,6 +49,7 @@ def reboot_from_file(endpoint, tmp_path, data):
     endpoint.reboot_host()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("damage", ["clock page", "clock value", "record", "outbox row", "old substitute"])
 def test_damage_elsewhere_leaves_a_pending_message_its_lifetime(tmp_path, network, sender, recipient, damage):
     sender.has_route, sender.clock_error_s = False, -10 * YEAR_S

@@ -43,6 +43,7 @@ def test_held_out_prose_shrinks_to_less_than_half(language):
     assert len(b"".join(compressed)) < len("".join(texts).encode()) / 2
 
 
+@pytest.mark.slow
 @seeded
 @given(st.sampled_from(["all clear ", "ALL CLEAR ", "всё хорошо "]), st.text() | st.text("aZ9 .\0\n\r'é"))
 @example("all clear ", "\U0010ffff\uffff\ud7ff\ue000")
