@@ -52,6 +52,7 @@ def test_new_failure_that_the_list_omits_has_a_badge(start_node, open_console):
     click_link(page, "Not delivered 3 failed")
     expect(page.get_by_role("button", name="Show more (3 hidden)")).to_be_visible()
     page.evaluate("location.hash = '#teams'")
+    expect(page.get_by_role("button", name="Show more (3 hidden)")).to_be_hidden()
     response["omitted_count"] = 4
     expect(page.locator("#failed-count")).to_have_text("1")
 
