@@ -18,6 +18,7 @@ A later revocation starts the check again, because the coordinator that answered
 | Make the messages pending again | `delivered` is final, and they could then fail. |
 | Check the whole history | Months of positions from 600 handhelds would load the radio for weeks. The check stops once `command` has three consecutive messages that were proven over 10 minutes or more. A peer that was in contact for that long has fetched the earlier log. |
 | Stop at the first message that `command` has | A peer that is online for seconds gets the new messages from the gateway, and may not have fetched the old ones. |
+| Omit a marker that the revoked coordinator has removed | A thief could then hide a hazard or a clue. The marker returns, and a coordinator can remove it again. |
 | A query for many ids | It needs a new record at both ends. |
 
 **Cost.** A message that `command` has costs a query and a proof. One that it lacks costs three round trips, because the first proof is a BLS share that is not matched.

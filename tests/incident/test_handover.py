@@ -12,6 +12,7 @@ from support.simulation import call_node
 from ridgemesh.core.payloads import COMMAND_ADDRESS
 from ridgemesh.crypto.roster import Roster
 from ridgemesh.incident.archive import remove_positions
+from ridgemesh.incident.markers import list_markers, remove_marker
 from ridgemesh.incident.sos import SosService
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, Location, Marker, MarkerKind
 from ridgemesh.messaging.store.handover import list_command_signers
@@ -192,6 +193,23 @@ def test_ended_sos_arrives_as_ended_unless_a_thief_may_have_closed_it(
     assert states == {first_state}
     call_node(rig.night, service.acknowledge_alert, notice_id)
     rig.simulation.wait_until(lambda: service.get_alert(notice_id).state == state)
+
+
+@pytest.mark.parametrize(("remover", "marker_count"), [("handheld", 0), ("day", 1)])
+def test_removed_marker_returns_only_if_a_thief_may_have_removed_it(rig, remover, marker_count):
+    def remove_markers(node):
+        for marker in list_markers(node.store, node.address, 0):
+            call_node(node, remove_marker, node.node.messenger, marker.marker_id)
+        rig.simulation.advance_time(60)
+        assert not list_markers(node.store, node.address, 0)
+
+    rig.deliver_message(Marker(MarkerKind.HAZARD, Location(46.5, 7.5), "Cornice"))
+    remove_markers(getattr(rig, remover))
+    rig.replace_coordinator(rig.day, rig.night)
+    rig.simulation.advance_time(400)
+    assert any(isinstance(content, Marker) for content in rig.night.list_inbox_contents())
+    assert len(list_markers(rig.night.store, rig.night.address, 0)) == marker_count
+    remove_markers(rig.night)
 
 
 @pytest.mark.slow
