@@ -37,3 +37,10 @@ def test_heading_of_the_antenna_height_can_have_more_words(tmp_path, heading, ex
 def test_antenna_height_under_an_unknown_heading_is_refused(tmp_path, heading):
     with pytest.raises(InputError, match=r"line 3: .*heading"):
         read_antenna_height_m(tmp_path, heading)
+
+
+def test_other_antenna_columns_are_ignored_beside_a_known_height(tmp_path):
+    path = tmp_path / "sites.csv"
+    header = "name,lat,lon,Ant.,Mast (m),Antenna height ASL,Old mast height"
+    path.write_text(f"{header}\nHut,46.5,7.5,Yagi,2,1802,4\n")
+    assert read_sites(path)[0].antenna_height_m == 2

@@ -37,6 +37,7 @@ class TableFormat(NamedTuple):
     is_header: Callable[[set[str]], bool]
     missing_header_error: str
     empty_table_error: str
+    repeatable_columns: Collection[str] = ()  # Each has the value of its last cell that is not blank.
 
 
 class UniqueNames:
@@ -123,7 +124,7 @@ def _parse_table(
     line_number, header_cells = next(records)
     header = _parse_header(header_cells, table_format)
     for column in table_format.columns:
-        if header.count(column) > 1:
+        if header.count(column) > 1 and column not in table_format.repeatable_columns:
             raise InputError(f"line {line_number}: column {column!r} appears {header.count(column)} times")
     rows = []
     for line_number, cells in records:
@@ -132,7 +133,7 @@ def _parse_table(
         try:
             if any(map(clean_cell, cells[len(header) :])):
                 raise InputError(f"row has {len(cells)} cells, but the header has {len(header)}")
-            values = dict(zip(header, map(clean_cell, cells), strict=False))
+            values = {key: text for key, text in zip(header, map(clean_cell, cells), strict=False) if text}
             rows.append(
                 parse_row({column: values.get(column, "") for column in table_format.columns}, line_number)
             )

@@ -20,7 +20,7 @@ COORDINATOR_COUNT_MAX = 200
 ANTENNA_HEIGHT_M_MAX = 300
 
 METERS_PER_FOOT = 0.3048
-_ANTENNA_HEADING = "(ant|antenna|mast)(height)?{ground}(in)?{unit}{ground}"
+_ANTENNA_HEADING = "(antheight|(antenna|mast)(height)?){ground}(in)?{unit}{ground}"
 _GROUND = "(agl|above(the)?ground(level)?)?"
 _HEADING_PATTERNS = {
     "name": "(site|callsign)?(name)?",
@@ -56,6 +56,7 @@ _FORMAT = TableFormat(
     lambda columns: {"name", "lat", "lon"} <= columns or {"name", "position"} <= columns,
     'no row names the columns "name", "lat" and "lon"; expected a header: name,role,lat,lon,antenna',
     "no site is listed below the header",
+    ["other antenna height"],
 )
 
 
