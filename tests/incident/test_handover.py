@@ -15,6 +15,7 @@ from ridgemesh.incident.archive import remove_positions
 from ridgemesh.incident.markers import list_markers, remove_marker
 from ridgemesh.incident.sos import SosService
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, Location, Marker, MarkerKind
+from ridgemesh.messaging.store.conversations import list_urgent_messages
 from ridgemesh.messaging.store.handover import list_command_signers
 from ridgemesh.messaging.store.incidents import Incident
 
@@ -168,15 +169,8 @@ def test_message_survives_the_revocation_of_the_successor_too():
         assert successor.list_inbox_contents() == ["Glove found"]
 
 
-@pytest.mark.parametrize(
-    ("state", "is_old", "first_state"),
-    [("cancelled", False, "cancelled"), ("closed", True, "closed"), ("closed", False, "open")],
-)
-def test_ended_sos_arrives_as_ended_unless_a_thief_may_have_closed_it(
-    rig, monkeypatch, state, is_old, first_state
-):
-    if is_old:
-        monkeypatch.setattr("ridgemesh.incident.handover.ALARM_AGE_S_MAX", 0)
+@pytest.mark.parametrize(("state", "first_state"), [("cancelled", "cancelled"), ("closed", "open")])
+def test_ended_sos_arrives_as_ended_unless_a_thief_may_have_closed_it(rig, state, first_state):
     notice_id = raise_alert(rig.simulation, rig.handheld)
     if state == "closed":
         call_node(rig.day, SosService(rig.day.node.messenger).close_alert, notice_id)
@@ -195,21 +189,39 @@ def test_ended_sos_arrives_as_ended_unless_a_thief_may_have_closed_it(
     rig.simulation.wait_until(lambda: service.get_alert(notice_id).state == state)
 
 
-@pytest.mark.parametrize(("remover", "marker_count"), [("handheld", 0), ("day", 1)])
-def test_removed_marker_returns_only_if_a_thief_may_have_removed_it(rig, remover, marker_count):
-    def remove_markers(node):
-        for marker in list_markers(node.store, node.address, 0):
-            call_node(node, remove_marker, node.node.messenger, marker.marker_id)
-        rig.simulation.advance_time(60)
-        assert not list_markers(node.store, node.address, 0)
-
+@pytest.mark.parametrize("remover", ["handheld", "day"])
+def test_removed_marker_does_not_return(rig, remover):
+    rig.deliver_message("Glove found")
     rig.deliver_message(Marker(MarkerKind.HAZARD, Location(46.5, 7.5), "Cornice"))
-    remove_markers(getattr(rig, remover))
+    node = getattr(rig, remover)
+    (marker,) = list_markers(node.store, node.address, 0)
+    call_node(node, remove_marker, node.node.messenger, marker.marker_id)
+    rig.simulation.advance_time(60)
+    rig.replace_coordinator(rig.day, rig.night)
+    rig.simulation.wait_until(lambda: "Glove found" in rig.night.list_inbox_contents(), 600)
+    assert not list_markers(rig.night.store, rig.night.address, 0)
+
+
+def backdate_message(rig, message_id, age_s):
+    message = rig.handheld.store.get_outbox_message(message_id)
+    rig.handheld.store.update_outbox_message(message.row_id, created_at_s=message.created_at_s - age_s)
+
+
+def test_history_of_an_earlier_search_sounds_no_alarm(rig):
+    backdate_message(rig, rig.deliver_message("Need a helicopter now", is_emergency=True), 73 * 3600)
+    backdate_message(rig, rig.deliver_message("Glove found"), 71 * 3600)
     rig.replace_coordinator(rig.day, rig.night)
     rig.simulation.advance_time(400)
-    assert any(isinstance(content, Marker) for content in rig.night.list_inbox_contents())
-    assert len(list_markers(rig.night.store, rig.night.address, 0)) == marker_count
-    remove_markers(rig.night)
+    assert "Glove found" in rig.night.list_inbox_contents()
+    assert not list_urgent_messages(rig.night.store)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a recipient would date it by its reception")
+def test_message_of_a_late_revocation_reaches_the_successor(rig):
+    backdate_message(rig, rig.deliver_message("Glove found"), 73 * 3600)
+    rig.replace_coordinator(rig.day, rig.night)
+    rig.simulation.advance_time(400)
+    assert rig.night.list_inbox_contents() == ["Glove found"]
 
 
 @pytest.mark.slow

@@ -18,6 +18,7 @@ from ridgemesh.crypto.identity import verify_signature
 from ridgemesh.crypto.proof import compute_message_id, get_proof_reference, get_signed_bytes, parse_proof
 from ridgemesh.crypto.roster import Member, Role
 from ridgemesh.incident.log import ALARM_AGE_S_MAX
+from ridgemesh.incident.markers import is_marker_removed
 from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.delivery.fragments import AttemptPlanner
 from ridgemesh.messaging.delivery.member_sender import MemberSender
@@ -34,6 +35,7 @@ from ridgemesh.messaging.delivery.records import (
 )
 from ridgemesh.messaging.model import (
     COMMAND_RECIPIENT,
+    Marker,
     Notice,
     NoticeKind,
     OutboxMessage,
@@ -138,7 +140,9 @@ class HandoverSender:
         self.timer_s = now_s + self._draw_delay_s()
         with suppress(StorageError):
             self._start_scans()
-            self._exchange = self._exchange or self._start_exchange()
+            if self._exchange is None or self._is_obsolete(self._exchange.message):
+                self._exchange = None  # Its scan may end, and the next call may fail.
+                self._exchange = self._start_exchange()
             if self._exchange is None or context.is_own_device_revoked():
                 self.timer_s = math.inf
             elif self._can_send():
@@ -199,13 +203,24 @@ class HandoverSender:
             message = find_proven_message(
                 self._context.store, scan.signer, scan.is_position, scan.cursor, scan.replicated_until_s
             )
-            if message is None:
+            if message is None or self._is_too_old(message):
                 self._save_cursor(self._scans.pop(0), 0)
                 continue
-            with suppress(MalformedPacketError):  # The warning of a recovery has made its text too long.
-                return self._create_exchange(message)
+            if not self._is_obsolete(message):
+                with suppress(MalformedPacketError):  # The warning of a recovery has made its text too long.
+                    return self._create_exchange(message)
             self._save_cursor(scan, message.row_id)
         return None
+
+    def _is_too_old(self, message: OutboxMessage) -> bool:
+        """A recipient dates alarms, markers and timeline events by their reception."""
+        age_s = self._context.clock.estimate_age_s(message.created_at_s, message.clock_offset_s)
+        return age_s > ALARM_AGE_S_MAX
+
+    def _is_obsolete(self, message: OutboxMessage) -> bool:
+        store, own_address = self._context.store, self._context.identity.address
+        is_removed = isinstance(message.content, Marker) and is_marker_removed(store, own_address, message)
+        return is_removed or self._is_too_old(message)
 
     def _create_exchange(self, message: OutboxMessage) -> _Exchange:
         records, keys = self._members.records, self._members.command_keys
@@ -252,14 +267,12 @@ class HandoverSender:
         exchange.attempt_count += 1
 
     def _has_untrusted_closure(self, alert: OutboxMessage) -> bool:
-        """A thief may have closed a recent SOS, so a person must see it. An acknowledgement gets its end."""
+        """A thief may have closed the SOS, so a person must see it. An acknowledgement gets its end."""
         context, notice_id = self._context, get_notice(alert).notice_id
         closures = list_received_copies(context.store, NoticeKind.SOS_CLOSE, notice_id)
-        return (
-            any(context.is_revoked(context.get_author(closure)) for closure in closures)
-            and not list_sent_copies(context.store, NoticeKind.SOS_CANCEL, notice_id)
-            and context.clock.estimate_age_s(alert.created_at_s, alert.clock_offset_s) <= ALARM_AGE_S_MAX
-        )
+        return any(
+            context.is_revoked(context.get_author(closure)) for closure in closures
+        ) and not list_sent_copies(context.store, NoticeKind.SOS_CANCEL, notice_id)
 
     def _end_exchange(self, exchange: _Exchange, is_replicated: bool, now_s: float) -> None:
         store, scan, message = self._context.store, self._scans[0], exchange.message
