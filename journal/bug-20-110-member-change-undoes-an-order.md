@@ -5,5 +5,6 @@
 - **Cause.** A notice holds both the assignment and the list of teammates. A new list was sent with the assignment from the stale log, under a new version.
 - **Fix.** A member that stays gets the team's present text and the new list under an id just above that of its last notice. Any later change prevails, and the member then reads `outdated`.
   The id follows the member's notice and not the team's, because a member that was just added has a new version.
+  The first version also applied to a stated text that equalled the stale log's. The tester of this fix, a model, showed that this later order then lost, so a stated text now always gets a new version.
 - **Cost.** No more airtime. The timeline lists one change in several rows if the members joined at different times.
 - **Test.** `test_change_of_other_members_does_not_undo_a_peer_s_order` in `tests/incident/test_stale_team_changes.py`.

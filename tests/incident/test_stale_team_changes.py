@@ -45,7 +45,7 @@ def count_teammates(member):
 
 
 @pytest.mark.parametrize("expected_text", ["Stop", None], ids=["assignment", "disbandment"])
-@pytest.mark.parametrize("change", ["move", "removal", "addition", "addition_with_text", "two_additions"])
+@pytest.mark.parametrize("change", ["move", "removal", "addition", "two_additions"])
 def test_change_of_other_members_does_not_undo_a_peer_s_order(change, expected_text):
     rig = TeamRig()
     if expected_text:
@@ -58,7 +58,7 @@ def test_change_of_other_members_does_not_undo_a_peer_s_order(change, expected_t
         rig.save_team(rig.night, "Hasty", [rig.alpha])
     else:
         members = [rig.alpha, rig.bravo, rig.charlie]
-        rig.save_team(rig.night, "Hasty", members, "Sweep" if change == "addition_with_text" else None)
+        rig.save_team(rig.night, "Hasty", members)
         assert get_text(rig.charlie) == "Sweep"
         if change == "two_additions":
             rig.save_team(rig.night, "Hasty", [*members, rig.delta])
@@ -68,6 +68,13 @@ def test_change_of_other_members_does_not_undo_a_peer_s_order(change, expected_t
     for coordinator in rig.day, rig.night:
         assignment = read_assignments(coordinator.messenger.context).get(rig.alpha.identity.address)
         assert (assignment and assignment.notice.text) == expected_text
+
+
+def test_stated_text_prevails_even_if_the_stale_log_has_the_same():
+    rig = TeamRig()
+    rig.save_team(rig.day, "Hasty", text="Stop")
+    rig.save_team(rig.night, "Hasty", [rig.alpha, rig.charlie], "Sweep")
+    assert (get_text(rig.alpha), rig.get_status(rig.night, rig.alpha)) == ("Sweep", "delivered")
 
 
 def test_successive_changes_of_members_reach_everyone():

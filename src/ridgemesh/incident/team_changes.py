@@ -147,10 +147,11 @@ class TeamService:
     ) -> None:
         assignments = read_assignments(self._context)
         newest = find_newest_assignment(assignments, team)
-        present_text = newest.notice.text if newest else ""
-        text = present_text if text is None else text
+        is_list_change = has_other_members and text is None
+        if text is None:
+            text = newest.notice.text if newest else ""
         notice = Notice(NoticeKind.TEAM, self._draw_id(), text, team=team, members=encode_members(members))
-        if has_other_members and text == present_text:
+        if is_list_change:
             self._send_member_list(assignments, team, members, now_s)
             recipients = [
                 member.address

@@ -62,7 +62,7 @@ _FORMAT = TableFormat(
 
 def _parse_antenna_height_m(cells: dict[str, str], role: Role) -> float:
     text = cells["antenna"] or cells["antenna_ft"]
-    if not text and cells["other antenna height"]:
+    if not text and cells["other antenna height"][:1].isdigit():
         raise InputError(
             f"antenna height {cells['other antenna height']!r:.40} has an unknown heading; "
             'put heights above the ground under "antenna (m)" or "antenna (ft)"'
