@@ -864,3 +864,26 @@ def test_resent_closure_of_a_reopened_sos_reaches_a_named_coordinator():
     resend_message(rig.base.messenger, closure, rig.network.now_s)
     rig.network.advance_time(30)
     assert [list_states(node) for node in (rig.base, rig.other, rig.sender)] == [["closed"]] * 3
+
+
+ONLY_SENDER_FORWARDS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only its sender passes a cancellation on"
+)
+
+
+@pytest.mark.parametrize(
+    "is_closed", [True, pytest.param(False, marks=ONLY_SENDER_FORWARDS, id="missed_cancellation")]
+)
+def test_absent_teammate_learns_of_the_cancellation_of_a_sender_that_is_then_off(rig, is_closed):
+    notice_id = rig.alert_team()
+    rig.base.is_online = rig.sender.has_uplink = True
+    rig.network.advance_time(300)
+    rig.teammate.is_online = False
+    rig.call_service(rig.sender, SosService.cancel_alert, notice_id)
+    rig.sender.is_online = rig.sender.has_route = False
+    rig.teammate.is_online = True
+    for _ in range(2 * is_closed):
+        rig.call_service(rig.base, SosService.close_alert, notice_id)
+        assert len(list_sent_copies(rig.base.store, NoticeKind.SOS_CLOSE, notice_id)) == 2
+    rig.network.advance_time(1800)
+    assert list_states(rig.base) == ["cancelled"] and list_states(rig.teammate) in (["cancelled"], ["closed"])

@@ -144,12 +144,13 @@ class SosService:
     def close_alert(self, notice_id: bytes, now_s: float) -> SosAlert:
         """End another member's SOS, once. Its sender is notified, and then stops repeating it.
 
-        An SOS that has ended is closed again if the field was last told that it is open.
+        A cancelled SOS can be closed too, because its sender may have stopped before it told its team.
+        A closed one is closed again if the field was last told that it is open.
         """
         alert = self.get_alert(notice_id)
         if self._context.incident_log is None or isinstance(alert.message, OutboxMessage):
             raise InputError(f"only a coordinator that received SOS {notice_id.hex()} can close it")
-        if alert.end is None or self._is_last_answer_reopening(notice_id):
+        if alert.closure is None or self._is_last_answer_reopening(notice_id):
             self._send_closure(alert.message, now_s)
         return self.get_alert(notice_id)
 
