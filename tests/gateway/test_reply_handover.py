@@ -125,3 +125,22 @@ def test_reply_finds_a_handheld_that_restarted_in_another_cell_as_the_uplinks_fa
     wait_until_online(simulation, simulation.gateways[1])
     simulation.advance_time(65)
     assert_unrepeated_reply_arrives(simulation, "reply")
+
+
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_relay_that_leaves_a_returned_gateway_takes_its_handheld_along(seed):
+    """The handheld's emergency precedes the relay's report, and gateway1 remembers the relay's old parent."""
+    links = create_chain("handheld0", "relay0", "gateway0", "gateway1", "relay1")
+    simulation = create_simulation(seed, links=links, backbone={"announces_per_s": 0.1}, outsider_count=1)
+    (handheld,), (outsider,), (old, new) = simulation.handhelds, simulation.outsiders, simulation.gateways
+    assert_delivered(simulation, handheld, outsider, 300)
+    simulation.runner.backbone.start_outage(old.name)
+    simulation.advance_time(90)
+    simulation.runner.backbone.end_outage(old.name)
+    wait_until_online(simulation, old)
+    simulation.advance_time(60)
+    simulation.apply_event("set_links", node="relay0", links=create_chain("handheld0", "relay0", "relay1"))
+    handheld.send_text(outsider.address, "question", priority="emergency")
+    simulation.wait_until(lambda: len(outsider.list_inbox_contents()) == 2, 300)
+    simulation.advance_time(1)
+    assert [gateway.get_node_status()["handhelds"]["attached"] for gateway in (old, new)] == [0, 1]

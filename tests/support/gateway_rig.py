@@ -134,7 +134,7 @@ class Gateway(HubClient):
     updates = None
     queued_bytes = queued_outsider_bytes = 0
     queue_capacity_bytes = 15_000
-    parent = 0
+    is_new_root = False
     is_dense = False
     busy_share = 0.0
     is_queue_stalled = False  # Otherwise only proofs count as waiting.

@@ -15,8 +15,8 @@ class RadioPort(Protocol):
     def clock(self) -> MeshClock: ...
 
     @property
-    def parent(self) -> int:
-        """The next hop toward the root, or 0 at a root."""
+    def is_new_root(self) -> bool:
+        """Whether this gateway is a root whose uplink has returned in the last few minutes."""
 
     @property
     def is_dense(self) -> bool:

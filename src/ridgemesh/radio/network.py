@@ -130,6 +130,12 @@ class RadioNetwork:
         return self._router.parent
 
     @property
+    def is_new_root(self) -> bool:
+        """Whether this gateway is a root whose uplink has returned in the last few minutes."""
+        router = self._get_relay_router()
+        return router.has_own_uplink and router.is_recovering_routes
+
+    @property
     def is_registered(self) -> bool:
         """Whether a handheld has told a relay where it is."""
         return isinstance(self._router, HandheldRouter) and self._router.registered_relay != 0

@@ -8,7 +8,7 @@ A relay that joins a tree lists its handhelds, some of which may have left unhea
 server reaches the handheld through another relay.
 
 A packet that another gateway has relayed can arrive after that one's uplink has returned. The claim to that
-gateway therefore names it as the listing relay, and fails if it is a root with a route to the handheld.
+gateway therefore names it as the listing relay, and fails if it is a new root with a route to the handheld.
 """
 
 import math
@@ -144,7 +144,7 @@ class Attachments:
     def is_outdated_claim(self, handheld: int, batch: AttachmentBatch) -> bool:
         """Return whether a peer has heard `handheld` through this radio, which has since become a root."""
         is_relayed_here = batch.listing_relay == self._channel.own_short_address
-        return is_relayed_here and not self.radio.parent and self.radio.get_working_relay(handheld) != 0
+        return is_relayed_here and self.radio.is_new_root and self.radio.get_working_relay(handheld) != 0
 
     def record_transmitted_message(self, handheld: int, entry: LocalEntry, now_s: float) -> None:
         """If the message is a retry, have any gateway that has heard `handheld` since correct this one."""

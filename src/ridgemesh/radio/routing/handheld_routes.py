@@ -4,6 +4,7 @@ from collections.abc import Iterator
 from enum import IntEnum
 from typing import NamedTuple
 
+from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.context import RadioContext
 from ridgemesh.radio.tables import AddressTable
 from ridgemesh.radio.wire.addresses import ADDRESS_BITS, ADDRESS_MASK
@@ -77,6 +78,7 @@ class RelayTree:
 
     def __init__(self, context: RadioContext) -> None:
         self._own_address, self._is_relay = context.own_address, context.is_relay
+        self._roster = context.roster
         self._links = AddressTable(context.arena, "radio_tree", RELAY_COUNT_MAX, "H", _TreeLink)
 
     def set_parent(self, relay: int, parent: int) -> None:
@@ -85,11 +87,16 @@ class RelayTree:
             self._links.put_record(_TreeLink(relay, parent))
 
     def attach_branch(self, relay: int, child: int) -> None:
-        """Put the highest known ancestor of `relay` below `child`, until a report names its parent."""
+        """Put the highest known ancestor of `relay` below `child`, until a report names its parent.
+
+        A gateway that has left is probably a root again, so the search ends below it.
+        """
         for _ in range(DEPTH_MAX):
             if relay == child:
                 return
-            relay = self.get_parent(relay) or relay
+            parent = self.get_parent(relay)
+            if parent == child or (parent and self._roster.get_role(parent) is not Role.GATEWAY):
+                relay = parent
         self.set_parent(relay, child)
 
     def get_parent(self, relay: int) -> int:
