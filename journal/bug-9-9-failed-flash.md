@@ -26,3 +26,6 @@ On real processes with a file size limit, the emergency was proven, and a reply 
 
 **Limits:** Routine messages are still refused. So is an emergency if no peer answers within 1 s. For a lone gateway no fix exists, because the reply must be admitted after a restart,
 and nothing else survives one. `test_failed_flash_leaves_no_entry_that_a_restart_would_lose` requires that refusal. If the gateway restarts while its replicas are unreachable, it lacks the entries until they answer.
+
+**Open:** The tester of the gateway, a model, found that two such emergencies to new outsiders at once share the one requester in memory. One handheld then repeats its path request, which took 26 s more on real processes.
+More requesters would need a table in the arena. `test_simultaneous_emergency_lookups_are_answered_despite_failed_flash` is a strict expected failure for two requests.

@@ -8,7 +8,14 @@ from support.gateway_rig import COORDINATOR, Rig, create_attached_rig
 from support.simulation import create_chain, create_simulation
 from support.traffic import assert_delivered, assert_two_way_contact
 
-from ridgemesh.core.payloads import LinkAccept, OutboundData, Refusal, RefusalReason
+from ridgemesh.core.payloads import (
+    LinkAccept,
+    OutboundData,
+    PathRequest,
+    PathResponse,
+    Refusal,
+    RefusalReason,
+)
 from ridgemesh.core.ports import FLASH_SIZE_BYTES
 from ridgemesh.core.radio_packet import Packet, PacketKind
 from ridgemesh.daemon.flash import FileFlash
@@ -91,6 +98,25 @@ def test_contact_can_reply_over_a_link_despite_failed_flash(has_contact):
     gateway.deliver_payload(handheld, LinkAccept(link_id := rig.random.randbytes(16), bytes(96)))
     rig.advance_time(2)
     assert any(packet.destination == link_id for packet in gateway.sent_packets) == has_contact
+
+
+@pytest.mark.parametrize(
+    "request_count",
+    [
+        1,
+        pytest.param(
+            2, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="memory holds one")
+        ),
+    ],
+)
+def test_simultaneous_emergency_lookups_are_answered_despite_failed_flash(request_count):
+    rig = Rig(gateway_count=3)
+    gateway, *peers = rig.gateways
+    gateway.flash.is_failing = True
+    for handheld, peer in zip(rig.handhelds[:request_count], peers, strict=False):
+        gateway.deliver_payload(handheld, PathRequest(peer.address), is_emergency=True)
+    rig.advance_time(5)
+    assert len(gateway.list_payloads(PathResponse)) == request_count
 
 
 def test_failed_flash_leaves_no_entry_that_a_restart_would_lose():
