@@ -145,3 +145,10 @@ def test_added_member_s_old_text_does_not_become_the_team_s_assignment(repair):
         rig.save_team(rig.night, "Medical", [rig.bravo])
     for member in rig.alpha, rig.charlie:
         assert (get_text(member), rig.get_status(rig.night, member)) == ("Stop", "delivered")
+
+
+def test_each_change_of_members_is_one_event_in_the_timeline():
+    rig = TeamRig()
+    for count in 3, 4:
+        rig.save_team(rig.day, "Hasty", rig.endpoints[2 : 2 + count])
+    assert [text.count("member") for text in list_timeline_texts(rig, "Hasty")] == [2, 3, 4]

@@ -15,7 +15,6 @@ from ridgemesh.messaging.store.timeline import (
     TimelineRow,
     find_previous_team,
     generate_timeline_rows,
-    list_team_recipients,
 )
 
 
@@ -110,9 +109,8 @@ class Timeline:
     def _list_team_members(self, row: TimelineRow) -> list[Member]:
         """A roster merge changes short addresses, so a notice to the whole team is read by its recipients."""
         roster, short_addresses = self.roster, [value for (value,) in struct.iter_unpack(">H", row.members)]
-        recipients = sorted(
-            filter(None, map(roster.find_record, list_team_recipients(self.database, row.message_id)))
-        )
+        addresses = map(bytes.fromhex, filter(None, row.team_recipients.split(",")))
+        recipients = sorted(filter(None, map(roster.find_record, addresses)))
         if len(recipients) == len(short_addresses) or not row.team:
             return recipients
         return [roster.read_record(value) for value in short_addresses if 0 < value <= len(roster)]

@@ -18,16 +18,19 @@ _CONTENT = (
 )
 _FILTER = f"(is_shared OR :has_private) AND (:has_positions OR NOT ({IS_POSITION_REPORT}))"
 # The rows of one event: a notice's copies and resends, by any coordinator. Each answer is its own event.
+# A change of a team's members is one event, although it has several notices.
 _EVENT = """
-    notice_kind, coalesce(notice_id, iif(recipient = :command, order_key, NULL), message_id), text, team,
-    arrival_delay_s,
+    notice_kind, text, team, members, arrival_delay_s,
+    CASE WHEN notice_kind = 'team' AND team != '' THEN CAST(coalesce(written_at_s, created_at_s) AS INTEGER)
+        ELSE coalesce(notice_id, iif(recipient = :command, order_key, NULL), message_id) END,
     iif(notice_kind IN ('answer', 'sos_ack', 'sos_close', 'marker_removal'), coalesce(order_key, author), 0)
 """
 # A notice has a row for each recipient, and one of them may be this node.
 _QUERY = f"""
     SELECT received_at_s AS time_s, created_at_s AS written_at_s, message_id,
         coalesce(author, sender) AS source, iif(is_to_command, :command, :own) AS target, NULL AS status,
-        0 AS recipient_count, 0 AS proven_count, {_CONTENT}, {format_checksum_column("inbox")}
+        0 AS recipient_count, 0 AS proven_count, '' AS team_recipients,
+        {_CONTENT}, {format_checksum_column("inbox")}
     FROM inbox NOT INDEXED WHERE received_at_s BETWEEN :start AND :end AND {_FILTER}
     AND (author IS NULL OR message_id NOT IN (SELECT message_id FROM outbox))
     AND (notice_kind IS NULL OR is_to_command OR NOT EXISTS (
@@ -39,6 +42,7 @@ _QUERY = f"""
         iif(max(recipient != :command), min(iif(recipient = :command, NULL, status)), NULL),
         count(DISTINCT nullif(recipient, :command)),
         count(DISTINCT iif(proven_at_s IS NULL, NULL, nullif(recipient, :command))),
+        coalesce(group_concat(DISTINCT iif(notice_kind = 'team', hex(recipient), NULL)), ''),
         {_CONTENT}, {format_checksum_column("outbox")}
     FROM (
         SELECT *, first_value(coalesce(author, :own)) OVER (PARTITION BY {_EVENT} ORDER BY created_at_s)
@@ -64,6 +68,7 @@ class TimelineRow(NamedTuple):
     status: str | None
     recipient_count: int
     proven_count: int
+    team_recipients: str  # The addresses of a sent team notice, in hexadecimal with commas.
     kind: str
     text: str | None
     lat: float | None
@@ -74,20 +79,6 @@ class TimelineRow(NamedTuple):
     members: bytes
     arrival_delay_s: int | None
     is_private: int
-
-
-def list_team_recipients(database: Connection, message_id: bytes) -> list[bytes]:
-    """Return the recipients of the team change of which `message_id` is a sent copy.
-
-    A change of members sends the same list in several notices at once.
-    """
-    query = (
-        "SELECT DISTINCT copy.recipient FROM outbox AS sent, outbox AS copy"
-        " WHERE sent.message_id = ? AND copy.notice_kind = 'team' AND (copy.notice_id = sent.notice_id"
-        " OR (copy.team, copy.members) = (sent.team, sent.members) AND sent.team != ''"
-        " AND abs(copy.created_at_s - sent.created_at_s) < 2)"
-    )
-    return [recipient for (recipient,) in database.execute(query, (message_id,))]
 
 
 def find_previous_team(database: Connection, message_id: bytes) -> str | None:
