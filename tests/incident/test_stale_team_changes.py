@@ -152,3 +152,12 @@ def test_each_change_of_members_is_one_event_in_the_timeline():
     for count in 3, 4:
         rig.save_team(rig.day, "Hasty", rig.endpoints[2 : 2 + count])
     assert [text.count("member") for text in list_timeline_texts(rig, "Hasty")] == [2, 3, 4]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ids do not order two changes of members")
+def test_later_list_of_members_prevails():
+    rig = TeamRig()
+    for members in [[rig.alpha], [rig.alpha, rig.bravo]] * 2:
+        rig.save_team(rig.day, "Hasty", members)
+    rig.save_team(rig.night, "Hasty", [rig.alpha, rig.bravo, rig.charlie])
+    assert count_teammates(rig.alpha) == 2
