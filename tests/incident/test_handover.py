@@ -5,7 +5,13 @@ from random import Random
 from unittest.mock import patch
 
 import pytest
-from support.command import create_command_district, raise_alert, set_disk_failing, submit_message
+from support.command import (
+    create_command_district,
+    raise_alert,
+    restart_with_steady_clock,
+    set_disk_failing,
+    submit_message,
+)
 from support.membership import ignore_revocation, revoke_node
 from support.simulation import call_node
 
@@ -18,6 +24,7 @@ from ridgemesh.messaging.model import COMMAND_RECIPIENT, Location, Marker, Marke
 from ridgemesh.messaging.store.conversations import list_urgent_messages
 from ridgemesh.messaging.store.handover import list_command_signers
 from ridgemesh.messaging.store.incidents import Incident
+from ridgemesh.messaging.store.timeline import generate_timeline_rows
 
 
 class HandoverRig:
@@ -256,3 +263,42 @@ def test_handhelds_of_a_large_roster_share_the_airtime(rig, busy_share, interval
         patch.object(type(rig.handheld.node.radio), "busy_share", busy_share),
     ):
         assert interval_s / 2 <= rig.handheld.node.messenger._handover._draw_delay_s() <= interval_s * 1.5
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a recipient dates it by its reception")
+def test_resent_message_stays_out_of_a_later_timeline(rig):
+    rig.deliver_message("Glove found")
+    start_s = rig.handheld.node.messenger.context.get_utc_s() + 10
+    rig.replace_coordinator(rig.day, rig.night)
+    rig.simulation.advance_time(400)
+    assert not list(
+        generate_timeline_rows(rig.night.host.database, rig.night.address, start_s, 4e9, False, False)
+    )
+
+
+@pytest.mark.parametrize(
+    "lag_s",
+    [
+        0,
+        pytest.param(
+            73 * 3600,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="it looks like time without power"
+            ),
+        ),
+    ],
+    ids=["correct_clock", "slow_clock_before_a_handover"],
+)
+def test_message_from_before_a_reboot_reaches_the_successor(rig, lag_s):
+    restart_with_steady_clock(rig.simulation, rig.handheld)
+    message = rig.handheld.store.get_outbox_message(rig.deliver_message("Glove found"))
+    rig.handheld.store.update_outbox_message(
+        message.row_id,
+        created_at_s=message.created_at_s - lag_s,
+        clock_offset_s=message.clock_offset_s - lag_s,
+    )
+    rig.simulation.advance_time(70)
+    restart_with_steady_clock(rig.simulation, rig.handheld, "second")
+    rig.replace_coordinator(rig.day, rig.night)
+    rig.simulation.advance_time(400)
+    assert rig.night.list_inbox_contents() == ["Glove found"]
