@@ -887,3 +887,18 @@ def test_absent_teammate_learns_of_the_cancellation_of_a_sender_that_is_then_off
         assert len(list_sent_copies(rig.base.store, NoticeKind.SOS_CLOSE, notice_id)) == 2
     rig.network.advance_time(1800)
     assert list_states(rig.base) == ["cancelled"] and list_states(rig.teammate) in (["cancelled"], ["closed"])
+
+
+def test_late_first_copy_reopens_no_sos_whose_sender_has_the_closure(rig):
+    rig.sender.reboot_host()
+    rig.other.is_online = False
+    notice_id = rig.send_alert(rig.base, rig.other)
+    rig.call_service(rig.base, SosService.close_alert, notice_id)
+    del rig.network.timer_owners[rig.sender.short_address]  # It has no power, so its copy stays pending.
+    rig.sender.is_online, rig.other.is_online = False, True
+    rig.network.advance_time(SOS_EXPIRY_S + 7200)
+    assert list_received_copies(rig.other.store, NoticeKind.SOS_CLOSE, notice_id)
+    rig.sender.is_online = True
+    rig.sender.reboot_host()
+    rig.network.advance_time(600)
+    assert [list_states(node) for node in (rig.base, rig.other, rig.sender)] == [["closed"]] * 3

@@ -101,12 +101,13 @@ class IncidentMessenger(Messenger):
             with suppress(StorageError):  # The resend is saved, and `sos close` can still tell the field.
                 SosService(self).complete_resent_closure(notice.notice_id, now_s)
 
+    def _handle_repetition(self, notice: Notice) -> None:
+        if notice.kind is NoticeKind.SOS:
+            SosService(self).record_repetition(notice.notice_id)
+
     def _handle_received_notice(self, notice: Notice, now_s: float) -> None:
         self.alert_notice_count += notice.kind in _ALERT_KINDS
         self._sos_repeater.handle_reception(notice, now_s)
-        if notice.kind is NoticeKind.SOS:
-            with suppress(StorageError):  # The next repetition tries again.
-                SosService(self).record_repetition(notice.notice_id)
         if notice.kind is NoticeKind.MARKER_REMOVAL:
             with suppress(InputError):  # This device is revoked.
                 forward_removal(self, notice.notice_id, now_s)

@@ -169,7 +169,7 @@ class SosService:
         return self.get_alert(notice_id)
 
     def record_repetition(self, notice_id: bytes) -> None:
-        """Reopen the SOS, which has just arrived again, if its received closures have expired.
+        """Reopen the SOS, which its sender has just repeated, if its received closures have expired.
 
         Only their authors see them fail, but a sender that has a closure repeats nothing.
         """

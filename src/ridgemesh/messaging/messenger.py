@@ -62,7 +62,11 @@ class Messenger:
         self._replies = ReplyQueue(context)
         self._members = MemberSender(context, self._outbox)
         self._receiver = MemberReceiver(
-            context, self._outbox, self._members.command_keys, self._handle_received_notice
+            context,
+            self._outbox,
+            self._members.command_keys,
+            self._handle_received_notice,
+            self._handle_repetition,
         )
         self._outsiders = LxmfEndpoint(context, self._outbox, self._replies, now_s)
         self.broadcasts = Broadcaster(context, self._outbox, self._handle_received_notice)
@@ -332,6 +336,9 @@ class Messenger:
 
     def _handle_sent_notice(self, notice: Notice, now_s: float) -> None:
         """Called after the commit of `send_notice`. A subclass may override it."""
+
+    def _handle_repetition(self, notice: Notice) -> None:
+        """Called after the commit of a `notice` that its sender repeats outside its outbox."""
 
     def _handle_received_notice(self, notice: Notice, now_s: float) -> None:
         """Called for each received notice, even a duplicate. A subclass may override it."""

@@ -61,7 +61,10 @@ class _Reception(NamedTuple):
 
 
 class MemberReceiver:
-    """`handle_notice` is called after the commit of each received notice, even a duplicate."""
+    """`handle_notice` is called after the commit of each received notice, even a duplicate.
+
+    `handle_repetition` is also called if the notice is a repetition, and not an attempt of an outbox.
+    """
 
     def __init__(
         self,
@@ -69,8 +72,10 @@ class MemberReceiver:
         outbox: Outbox,
         command_keys: CommandKeys,
         handle_notice: Callable[[Notice, float], None],
+        handle_repetition: Callable[[Notice], None],
     ) -> None:
         self._handle_notice = handle_notice
+        self._handle_repetition = handle_repetition
         self._context = context
         self._outbox = outbox
         self._command_keys = command_keys
@@ -162,6 +167,8 @@ class MemberReceiver:
             case MessageRecord() if reception.is_repetition:
                 self._save_message(reception, record, b"", now_s)
                 context.record_contact(reception.sender.address, context.get_utc_s(), is_shared=False)
+                if isinstance(record.content, Notice):
+                    self._handle_repetition(record.content)
             case MessageRecord():
                 message_id, is_new = self._save_message(reception, record, b"", now_s)
                 is_routine = not (record.is_emergency or record.variant)
