@@ -396,8 +396,22 @@ def test_proof_that_an_outage_has_delayed_waits_for_the_online_peer(outage_count
     assert peer.list_inbox_contents() == [text]
 
 
-@pytest.mark.parametrize(("uptime_s", "outage_s"), [(1, 0), (4, 0), (30, 0), (1, 10), (10, 40), (20, 200)])
-def test_lone_coordinator_with_an_unstable_uplink_proves_an_sos_in_bounded_time(uptime_s, outage_s):
+@pytest.mark.parametrize(
+    ("uptime_s", "outage_s", "delay_s_max"),
+    [
+        (1, 0, 80),
+        (4, 0, 80),
+        (30, 0, 80),
+        (20, 3, 80),
+        (28, 5, 80),
+        (1, 10, 90),
+        (10, 40, 120),
+        (20, 200, 480),
+    ],
+)
+def test_lone_coordinator_with_an_unstable_uplink_proves_an_sos_in_bounded_time(
+    uptime_s, outage_s, delay_s_max
+):
     simulation = create_command_district()
     (base, peer), handheld = simulation.coordinators, simulation.handhelds[0]
     simulation.crash_node(peer)
@@ -405,7 +419,7 @@ def test_lone_coordinator_with_an_unstable_uplink_proves_an_sos_in_bounded_time(
     wait_for_uplink_state(simulation, base, "ready")
     message = call_node(handheld, SosService(handheld.node.messenger).send_alert, None).message
     simulation.wait_until(base.list_inbox_contents, 20)
-    deadline_s = simulation.scheduler.now_s + 2 * (64 + outage_s) + 15
+    deadline_s = simulation.scheduler.now_s + delay_s_max
     while handheld.get_status(message.message_id) != "delivered":
         assert simulation.scheduler.now_s < deadline_s
         with patch.object(base.host, "open_connection"):

@@ -110,7 +110,7 @@ class MemberTransport:
     def recall_replies(self, now_s: float) -> None:
         """After a registration, hold the replies that no gateway has accepted: an outage hides the peers.
 
-        Each log entry waits again only once, so that an unstable uplink cannot hold its proof for ever.
+        Only its first registration does so for a log entry, so that an unstable uplink cannot hold a proof.
         """
         if (commits := self._commits) is None:
             return
@@ -122,9 +122,9 @@ class MemberTransport:
                 reply.due_s, reply.attempt_count = now_s, 0
                 waiting.append(reply)
         for key in [key for reply in waiting for key in reply.keys]:
-            if key not in self._recalled_keys and not commits.is_any_pending([key]):
+            if key not in self._recalled_keys:
                 insert_bounded(self._recalled_keys, key, None, _RECALLED_KEY_COUNT_MAX)
-                commits.track_again(key, now_s)
+                commits.track_again(key, now_s)  # A wait that has not ended keeps its deadline.
         self._unreplicated_replies = waiting
         self.release_replies(now_s)
 
