@@ -302,3 +302,11 @@ def test_message_from_before_a_reboot_reaches_the_successor(rig, lag_s):
     rig.replace_coordinator(rig.day, rig.night)
     rig.simulation.advance_time(400)
     assert rig.night.list_inbox_contents() == ["Glove found"]
+
+
+def test_message_that_looks_old_does_not_hide_the_earlier_ones(rig):
+    rig.deliver_message("Glove found")
+    backdate_message(rig, rig.deliver_message("Written at a slow clock"), 73 * 3600)
+    rig.replace_coordinator(rig.day, rig.night)
+    rig.simulation.advance_time(400)
+    assert "Glove found" in rig.night.list_inbox_contents()

@@ -203,13 +203,13 @@ class HandoverSender:
             message = find_proven_message(
                 self._context.store, scan.signer, scan.is_position, scan.cursor, scan.replicated_until_s
             )
-            if message is None or self._is_too_old(message):
+            if message is None:
                 self._save_cursor(self._scans.pop(0), 0)
                 continue
             if not self._is_obsolete(message):
                 with suppress(MalformedPacketError):  # The warning of a recovery has made its text too long.
                     return self._create_exchange(message)
-            self._save_cursor(scan, message.row_id)
+            scan.cursor = message.row_id  # Not saved, because a long history would take a commit a row.
         return None
 
     def _is_too_old(self, message: OutboxMessage) -> bool:
