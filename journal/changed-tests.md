@@ -129,3 +129,38 @@ The other differences from f8f1a7b are in the previous section. A membership req
 The reviewer removed the guide's limit of 42 revocations, and corrected five statements that disagreed with the code, another page or a known issue.
 
 Another model reviewed the rig changes of 19.110 and 19.111, and found both as strict. The chained-hub test no longer makes an incidental path request, which its file's other tests still make.
+
+## Changes after b299ed3
+
+A model that wrote none of these changes reviewed each removed or altered line of the tests, the testbed, the benchmarks and `.ci/run`. It found no test that is less strict.
+
+| Commit | Change | Verdict |
+| --- | --- | --- |
+| 874ffc3 | More tests are `slow`, and the stability cases run beside other steps. | As strict. The two slow steps collect 50 and 3,240 tests, and the single one 3,290. A background step records its failure in the same file, which is read after all steps have ended. |
+| 6f41e9f | The checker's `congested` | Stricter: members' packets no longer count toward the 4,500 bytes. A refusal beyond an airtime limit no longer needs a queue that is not empty, but a status lists no other refusal. |
+| 6f41e9f | Only the member channel hands a reply on. | Sound. It removes an excuse for a real drop, and a false report, and each has a test. Seed 6004 of `one_percent_can_transmit` passes unchanged. The long wait itself has a new expected failure. |
+| f45aaee | The planted fault `drop_packets_for` spares announces. | As strict. With the earlier fault, the corrected checker reports a dropped path response in the two cases that expect no report. The cases that expect a report still get it. |
+| 36c27fb | Three hub tests sign a second tunnel packet. | As strict. The same bytes are now a replay, and the assertions are unchanged. |
+| 7c601eb | `entry_that_cannot_be_applied` counts 3 entries. | As strict. The count is exact, and includes the new entry for the reception time. |
+| 01f90aa | `nobody_closes_it_again` counts one closure, and another test waits for a renamed timer. | As strict. The states are unchanged, and the count now forbids a closure that no person made. |
+| 54a213e | The expected failure `altered_while_the_node_runs` moved from an outsider's name to a counter. | Sound. The first case passes as its own test, which requires that the altered row is not returned. |
+| 983bf88 | `create_contact` is split in two. | The steps are the same. |
+| e794de6 | Two new tests of the handover changed with its rules. | Sound. Messages over 72 hours old are not sent, which has the expected failure `late_revocation`. |
+
+Every other expected failure that lost its mark passes with its assertions unchanged. Where a fix is partial, the remainder has its own.
+Each new one is strict and names `AssertionError`. With `--runxfail`, each failed on its bug's assertion in two runs with different hash seeds.
+
+The new tests also ran against the source of 0.5.0. Those that pass there are controls, or guard behavior that a fix could break.
+The new tests that use real processes, sockets or a browser ran ten times on 32 cores, at a load of 30 to 60, or of 4 to 20 for the upgrade tests. The TLS test failed twice, because the reviewer ran it in one process with browser tests,
+whose event loop prevents `asyncio.run`. CI never combines them, and alone it passed ten times. No other test failed.
+
+These statements in the documents became weaker than in b299ed3. None is in the five promises.
+
+| Statement | Before |
+| --- | --- |
+| On an unstable uplink, an entry waits up to 128 s for an unheard peer, and a proof can wait twice. | Registrations after the first 64 s of a series started no wait. |
+| Of two coordinators' changes of a team's members, either can prevail. This is a known issue. | The later one prevailed. |
+| A rebooted coordinator holds its earlier messages to handhelds for up to 15 s after it hears a gateway. | It did not wait for the mesh time. |
+| `idempotency_key` has at most 256 bytes, `since_s` is whole seconds, and failed flash refuses routine messages to any outsider. | The documents omitted these limits. |
+
+The reviewer corrected six statements that the fixes had outdated, or that disagreed with the code or the next paragraph.
