@@ -902,3 +902,21 @@ def test_late_first_copy_reopens_no_sos_whose_sender_has_the_closure(rig):
     rig.sender.reboot_host()
     rig.network.advance_time(600)
     assert [list_states(node) for node in (rig.base, rig.other, rig.sender)] == [["closed"]] * 3
+
+
+def test_senders_broadcast_reopens_an_sos_after_its_closure_has_expired():
+    simulation = create_command_district(
+        1, links=create_chain("gateway0", "handheld0", "handheld1", "gateway0")
+    )
+    (base,), (sender, neighbor) = simulation.coordinators, simulation.handhelds
+    base.node.messenger._receiver._create_proof_packet = Mock(return_value=None)
+    alert = call_node(sender, SosService(sender.node.messenger).send_alert, None)
+    simulation.wait_until(lambda: list_states(neighbor.node), 300)
+    simulation.crash_node(sender)
+    call_node(base, SosService(base.node.messenger).close_alert, get_notice(alert.message).notice_id)
+    simulation.wait_until(lambda: list_states(neighbor.node) == ["closed"], 300)
+    simulation.crash_node(base)
+    neighbor.host.utc_error_s += SOS_EXPIRY_S + 60
+    simulation.restart_node(sender)
+    simulation.advance_time(300)
+    assert list_states(neighbor.node) == ["open"]

@@ -69,7 +69,9 @@ class Messenger:
             self._handle_repetition,
         )
         self._outsiders = LxmfEndpoint(context, self._outbox, self._replies, now_s)
-        self.broadcasts = Broadcaster(context, self._outbox, self._handle_received_notice)
+        self.broadcasts = Broadcaster(
+            context, self._outbox, self._handle_received_notice, self._handle_repetition
+        )
         self.fanout = NoticeFanout(context, self._outbox, self._members, self.broadcasts, now_s)
         self._presence = PresenceQuerier(context, self._outbox, self.broadcasts.send_presence_query)
         self._clock = context.clock

@@ -116,9 +116,11 @@ class Broadcaster:
         context: MessagingContext,
         outbox: Outbox,
         handle_notice: Callable[[Notice, float], None] = lambda notice, now_s: None,
+        handle_repetition: Callable[[Notice], None] = lambda notice: None,
     ) -> None:
         self.timer_s = math.inf
         self._handle_notice = handle_notice
+        self._handle_repetition = handle_repetition
         self._context = context
         self._outbox = outbox
         self._signer = ProofSigner(context)
@@ -224,6 +226,7 @@ class Broadcaster:
             accept_record(context, message_id, sender.address, record, Label.DELAYED, is_from_command=True)
         elif notice.kind in _NEARBY_KINDS:  # It is repeated for hours, so it does not count as prompt.
             accept_record(context, message_id, sender.address, record, Label.DELAYED)
+            self._handle_repetition(notice)
         elif accept_record(context, message_id, sender.address, record, Label.PROMPT, False, is_from_command):
             proof = self._signer.create_shortest_proof(sender, message_id)
             # The proof is held for minutes, in which the author's shift may end.
