@@ -147,8 +147,15 @@ def test_added_member_s_old_text_does_not_become_the_team_s_assignment(repair):
         assert (get_text(member), rig.get_status(rig.night, member)) == ("Stop", "delivered")
 
 
-def test_each_change_of_members_is_one_event_in_the_timeline():
-    rig = TeamRig()
+@pytest.mark.parametrize("notice_duration_s", [0, 0.4])
+def test_each_change_of_members_is_one_event_in_the_timeline(monkeypatch, notice_duration_s):
+    rig, send_notice = TeamRig(), TeamService._send_notice
+
+    def send_slowly(*arguments):
+        send_notice(*arguments)
+        rig.day.clock_error_s += notice_duration_s
+
+    monkeypatch.setattr(TeamService, "_send_notice", send_slowly)
     for count in 3, 4:
         rig.save_team(rig.day, "Hasty", rig.endpoints[2 : 2 + count])
     assert [text.count("member") for text in list_timeline_texts(rig, "Hasty")] == [2, 3, 4]

@@ -21,7 +21,7 @@ _FILTER = f"(is_shared OR :has_private) AND (:has_positions OR NOT ({IS_POSITION
 # A change of a team's members is one event, although it has several notices.
 _EVENT = """
     notice_kind, text, team, members, arrival_delay_s,
-    CASE WHEN notice_kind = 'team' AND team != '' THEN CAST(coalesce(written_at_s, created_at_s) AS INTEGER)
+    CASE WHEN notice_kind = 'team' AND team != '' THEN change_at_s
         ELSE coalesce(notice_id, iif(recipient = :command, order_key, NULL), message_id) END,
     iif(notice_kind IN ('answer', 'sos_ack', 'sos_close', 'marker_removal'), coalesce(order_key, author), 0)
 """
@@ -47,12 +47,18 @@ _QUERY = f"""
     FROM (
         SELECT *, first_value(coalesce(author, :own)) OVER (PARTITION BY {_EVENT} ORDER BY created_at_s)
             AS first_author
-        FROM outbox WHERE created_at_s BETWEEN :start AND :end AND {_FILTER}
-        AND NOT (recipient = :command AND notice_kind IS NULL AND EXISTS (  -- Peers have only the original.
-            SELECT 1 FROM outbox AS original WHERE original.order_key = outbox.order_key
-            AND +original.recipient = :command AND original.text = outbox.text
-            AND original.created_at_s < :start
-        ))
+        FROM (
+            SELECT *, min(coalesce(written_at_s, created_at_s)) OVER (
+                PARTITION BY team, members ORDER BY coalesce(written_at_s, created_at_s) RANGE 1 PRECEDING
+            ) AS change_at_s
+            FROM outbox WHERE created_at_s BETWEEN :start AND :end AND {_FILTER}
+            AND NOT (recipient = :command AND notice_kind IS NULL AND EXISTS (
+                -- Peers have only the original.
+                SELECT 1 FROM outbox AS original WHERE original.order_key = outbox.order_key
+                AND +original.recipient = :command AND original.text = outbox.text
+                AND original.created_at_s < :start
+            ))
+        )
     ) AS outbox GROUP BY {_EVENT}
     ORDER BY time_s, message_id"""
 
