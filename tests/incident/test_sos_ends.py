@@ -920,3 +920,11 @@ def test_senders_broadcast_reopens_an_sos_after_its_closure_has_expired():
     simulation.restart_node(sender)
     simulation.advance_time(300)
     assert list_states(neighbor.node) == ["open"]
+
+
+def test_closure_of_an_earlier_sos_does_not_read_as_that_of_the_active_one(rig):
+    first_id, second_id = rig.send_alert(), rig.send_alert()
+    for notice_id, expected in (first_id, "Earlier SOS of member-0"), (second_id, "SOS of member-0"):
+        rig.call_service(rig.base, SosService.close_alert, notice_id)
+        (closure,) = list_received_copies(rig.teammate.store, NoticeKind.SOS_CLOSE, notice_id)
+        assert get_notice(closure).text == expected

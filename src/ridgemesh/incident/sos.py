@@ -394,6 +394,12 @@ class SosService:
         """
         sender = self._context.roster.find_record(alert.sender) if self._context.roster else None
         text = f"SOS of {sender.call_sign}" if sender and alert.is_to_command else "SOS"
+        if state == "closed" and any(
+            self.get_author(other.message) == alert.sender and _is_written_after(other.message, alert)
+            for other in self.list_active_alerts()
+            if get_notice(other.message).notice_id != get_notice(alert).notice_id
+        ):
+            text = f"Earlier {text}"
         closure_count = len({m.order_key if isinstance(m, OutboxMessage) else m.message_id for m in closures})
         if closure_count:
             text += f" is {state} again" + (f" ({closure_count})" if closure_count > 1 else "")
