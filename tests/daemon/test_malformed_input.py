@@ -61,6 +61,7 @@ def test_malformed_queries_and_path_segments_are_refused(directory):
         assert status in (400, 404) and response["error"], (path, value[:80])
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("path", "valid_body", "other_names"),
     [

@@ -93,6 +93,7 @@ def test_more_senders_than_replay_windows_and_delivery_ids_are_each_transmitted_
     assert sorted(gateway.list_messages()) == sorted(expected)
 
 
+@pytest.mark.slow
 def test_gateway_that_shares_handhelds_with_more_peers_than_its_adjacency_table():
     rig = Rig(gateway_count=ADJACENT_COUNT_MAX + 5, handheld_count=ADJACENT_COUNT_MAX + 4)
     center, *peers = rig.gateways

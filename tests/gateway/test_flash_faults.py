@@ -50,6 +50,7 @@ def test_emergency_to_an_outsider_passes_failed_flash_while_peers_can_store_its_
     assert_delivered(simulation, simulation.handhelds[0], simulation.outsiders[0], 600, priority="emergency")
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("has_entry", [False, True])
 @pytest.mark.parametrize("is_restarted", [False, True])
 def test_reply_to_an_emergency_is_admitted_by_the_peers_replicas(has_entry, is_restarted):

@@ -56,11 +56,13 @@ def test_queued_reply_follows_a_handheld_that_started_during_the_outage():
     assert_single_reply_arrives(8, 5, 1, is_contact_in_outage=True, is_handheld_new=True)
 
 
+@pytest.mark.slow
 def test_reply_in_transit_reaches_a_handheld_that_started_during_the_outage():
     for seed in range(1, 7):
         assert_single_reply_arrives(0, 5, seed, is_contact_in_outage=True, is_handheld_new=True)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("delay_s", "seed"), [(0, 1), (11, 2), (14, 3)])
 def test_reply_follows_a_returned_gateway_that_had_joined_through_a_relay(delay_s, seed):
     assert_single_reply_arrives(
@@ -89,6 +91,7 @@ def assert_relayed_update_moves_no_handheld(delay_s, seed, lower_relays=()):
     assert_unrepeated_reply_arrives(simulation, "reply")
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("delay_s", "seed"), [(9, 6), (12, 4), (16, 7)])
 def test_update_that_is_still_in_the_former_tree_moves_no_handheld(delay_s, seed):
     assert_relayed_update_moves_no_handheld(delay_s, seed)
@@ -100,6 +103,7 @@ def test_update_that_precedes_its_relay_s_report_moves_no_handheld():
         assert_relayed_update_moves_no_handheld(delay_s, seed, ["relay0"])
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("delay_s", "seed"), [(3, 1), (6, 2), (15, 5)])
 def test_reply_finds_a_handheld_that_restarted_in_another_cell_as_the_uplinks_failed(delay_s, seed):
     links = create_chain("gateway0", "relay0", "handheld0") + create_chain("gateway2", "gateway1", "relay1")
@@ -127,6 +131,7 @@ def test_reply_finds_a_handheld_that_restarted_in_another_cell_as_the_uplinks_fa
     assert_unrepeated_reply_arrives(simulation, "reply")
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", [1, 2, 3])
 def test_relay_that_leaves_a_returned_gateway_takes_its_handheld_along(seed):
     """The handheld's emergency precedes the relay's report, and gateway1 remembers the relay's old parent."""

@@ -74,6 +74,7 @@ def read_inbox(node):
     )
 
 
+@pytest.mark.slow
 def test_each_kind_of_message_arrives_under_its_id_after_its_expiry(rig):
     point = Location(46.5, 7.5)
     for content, options in (
@@ -96,6 +97,7 @@ def test_each_kind_of_message_arrives_under_its_id_after_its_expiry(rig):
     assert rig.count_packets(300) == 0
 
 
+@pytest.mark.slow
 def test_restarts_of_the_sender_skip_no_message(rig):
     for index in range(5):
         rig.deliver_message(f"Segment {index} clear")
@@ -124,6 +126,7 @@ def test_history_that_a_peer_has_fetched_costs_few_packets(rig, is_archived):
     assert len(read_inbox(rig.night)) == (2 if is_archived else 13)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     "interval_s",
     [
@@ -176,6 +179,7 @@ def test_message_survives_the_revocation_of_the_successor_too():
         assert successor.list_inbox_contents() == ["Glove found"]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("state", "first_state"), [("cancelled", "cancelled"), ("closed", "open")])
 def test_ended_sos_arrives_as_ended_unless_a_thief_may_have_closed_it(rig, state, first_state):
     notice_id = raise_alert(rig.simulation, rig.handheld)

@@ -386,6 +386,7 @@ def test_long_texts_need_no_request_unless_a_datagram_is_lost(monkeypatch, lost_
     assert get_log(peer).read_head() == get_log(source).read_head()
 
 
+@pytest.mark.slow
 def test_no_batch_is_sent_while_the_uplink_is_congested():
     simulation, source, absent = start_slow_catch_up(0.01)
     is_congested = source.node.replica._server._is_uplink_congested = Mock(return_value=True)

@@ -373,6 +373,7 @@ def send_failing_copies(rig, is_sos, listener_sets):
         rig.advance_time(30)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("is_sos", [False, True])
 @pytest.mark.parametrize("sender_error_s", [0, 3600])
 @pytest.mark.parametrize("listeners", ["d n", "d dn", "dn n", "n d n", "d n d"])

@@ -116,6 +116,7 @@ def test_copy_of_another_entry_than_an_sos_is_ignored():
     assert base.list_inbox_contents() == []
 
 
+@pytest.mark.slow
 def test_each_sos_has_a_copy_at_the_only_gateway_that_is_online():
     simulation = create_day_shift(gateway_count=12, links=create_chain("handheld0", "gateway0", "handheld1"))
     for gateway in simulation.gateways[1:]:
@@ -170,6 +171,7 @@ def test_sos_without_a_gateways_copy_is_repeated_during_a_burst(rig):
     assert rig.count_repetitions(rig.base.short_address, 420) >= 3
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("failure", ["expiry", "revocation"])
 def test_sos_is_open_after_its_closure_has_failed_and_can_be_acknowledged_again(rig, failure):
     notice_id = rig.send_alert()
@@ -213,6 +215,7 @@ def test_teammate_learns_of_the_closure_of_a_destroyed_radios_sos(rig):
     assert list_states(rig.teammate) == ["closed"]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("expected", "is_restarted"), [("cancelled", False), ("closed", False), ("cancelled", True)]
 )
@@ -240,6 +243,7 @@ def test_nearby_handheld_that_was_off_learns_of_the_end(expected, is_restarted):
     assert list_states(neighbor.node) == [expected]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("absence_s", [4200, SOS_EXPIRY_S + 1800])
 def test_teammate_that_returns_late_gets_the_sos_and_exports_it(rig, absence_s):
     rig.teammate.is_online = False
@@ -263,6 +267,7 @@ def test_named_recipient_that_missed_the_cancellation_learns_of_it_when_it_ackno
     assert list_states(recipient) == ["cancelled"]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("is_stale_copy_first", [False, True])
 @pytest.mark.parametrize("expected", ["cancelled", "closed"])
 def test_copy_at_a_gateway_that_was_off_does_not_reopen_an_sos(expected, is_stale_copy_first):
@@ -316,6 +321,7 @@ def test_closure_reaches_the_team_that_the_sender_had(rig, change):
     assert get_notice(rig.teammate.store.list_inbox()[0]).text == "SOS of member-0"
 
 
+@pytest.mark.slow
 def test_teammates_proof_does_not_stand_for_the_senders(rig):
     notice_id = rig.send_alert()
     rig.sender.is_online = rig.sender.has_route = False
@@ -338,6 +344,7 @@ def reopen_alert(rig, notice_id):
     assert list_states(rig.base) == ["open"]
 
 
+@pytest.mark.slow
 def test_teammate_follows_each_reopening_once_it_is_acknowledged_and_each_closure(rig):
     notice_id = rig.send_alert(COMMAND_RECIPIENT, rig.teammate)
     for _ in range(3):
@@ -382,6 +389,7 @@ def close_destroyed_radios_alert(coordinator_count=2, is_private=False):
     return simulation, notice_id
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("case", ["plain", "private", "revoked sender", "takeover", "recipient was off"])
 def test_handheld_of_another_team_learns_of_the_closure_of_a_destroyed_radios_sos(case):
     simulation, notice_id = close_destroyed_radios_alert(is_private=case == "private")
@@ -400,6 +408,7 @@ def test_handheld_of_another_team_learns_of_the_closure_of_a_destroyed_radios_so
     assert len(list_received_copies(neighbor.store, NoticeKind.SOS_CLOSE, notice_id)) == 1
 
 
+@pytest.mark.slow
 def test_handheld_of_another_team_learns_that_a_closed_sos_is_open_again():
     simulation, notice_id = close_destroyed_radios_alert()
     (author, peer), (sender, neighbor, _) = simulation.coordinators, simulation.handhelds
@@ -447,6 +456,7 @@ def test_ends_do_not_evict_the_copy_of_an_active_sos():
     assert len(list(cache._read_copies())) >= ALERT_COUNT_MAX - 1
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     "revoked_index",
     [
@@ -504,6 +514,7 @@ def test_tak_alert_stays_at_the_newest_position_of_a_revoked_sender(rig, positio
     assert list_alert_events(create_feed(rig.base)) == [("b-a-o-can", pytest.approx(46.75))]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("expected", "is_acknowledged"),
     [
@@ -541,6 +552,7 @@ def test_neighbor_that_misses_every_broadcast_of_the_end_learns_of_it(expected, 
     assert list_states(neighbor.node) == [expected]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("is_author_stopped", [False, True])
 @pytest.mark.parametrize("is_closed_again", [True, pytest.param(False, id="nobody_closes_it_again")])
 def test_reopening_is_withdrawn_if_only_the_proof_of_the_closure_was_lost(is_author_stopped, is_closed_again):
@@ -573,6 +585,7 @@ def test_reopening_is_withdrawn_if_only_the_proof_of_the_closure_was_lost(is_aut
     assert len(list_sent_copies(spare.store, NoticeKind.SOS_CLOSE, notice_id)) == 1 + is_closed_again
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("is_neighbor_off", [False, pytest.param(True, id="missed_reopening")])
 def test_reopening_reaches_another_team_if_its_author_then_stops(is_neighbor_off):
     simulation, notice_id = close_destroyed_radios_alert(3)
@@ -604,6 +617,7 @@ def test_frequent_group_messages_do_not_block_the_broadcast_of_a_closure():
     assert list_states(neighbor.node) == ["closed"]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("is_closed_again", [True, pytest.param(False, id="nobody_closes_it_again")])
 def test_sos_can_be_closed_everywhere_after_the_resend_of_its_old_closure(is_closed_again):
     """The resend has the order key of its original, which precedes that of the reopening."""
@@ -624,6 +638,7 @@ def test_sos_can_be_closed_everywhere_after_the_resend_of_its_old_closure(is_clo
     assert list_states(peer.node) == list_states(neighbor.node) == ["closed"]
 
 
+@pytest.mark.slow
 def test_peer_that_still_shows_a_reopened_sos_as_closed_does_not_close_it():
     simulation, notice_id = close_destroyed_radios_alert(3)
     (closer, author, peer), (sender, _, _) = simulation.coordinators, simulation.handhelds
@@ -643,6 +658,7 @@ def test_peer_that_still_shows_a_reopened_sos_as_closed_does_not_close_it():
         assert list_states(author.node) == list_states(sender.node) == ["acknowledged"]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("clock_error_s", [0, pytest.param(-7200, id="reopening_at_a_slow_clock")])
 def test_sos_reopens_at_a_peer_of_the_coordinator_that_closed_it(rig, clock_error_s):
     rig.other.clock_error_s = clock_error_s
@@ -664,6 +680,7 @@ def expire_closure(rig, is_merged_early):
     return notice_id
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("clock_error_s", [0, -7200, -30 * 86_400])
 @pytest.mark.parametrize("is_merged_early", [False, True])
 @pytest.mark.parametrize("listener_name", ["base", "other"])
@@ -679,6 +696,7 @@ def test_repetition_reopens_an_sos_at_any_clock(rig, clock_error_s, is_merged_ea
     assert list_states(rig.other) == ["open"]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("clock_error_s", [-30 * 86_400, -7200, 0])
 def test_closure_of_a_destroyed_radios_sos_lasts_at_a_peer_with_an_empty_log(rig, clock_error_s):
     rig.other.clock_error_s, rig.other.is_online = clock_error_s, False
@@ -688,6 +706,7 @@ def test_closure_of_a_destroyed_radios_sos_lasts_at_a_peer_with_an_empty_log(rig
     assert list_states(rig.base) == list_states(rig.other) == ["closed"]
 
 
+@pytest.mark.slow
 def test_logged_reopening_suffices_at_a_peer_that_has_no_contact(rig):
     notice_id = expire_closure(rig, True)
     rig.base.messenger.store.record_contact(rig.sender.identity.address, rig.base.get_utc_s(), 0)
@@ -700,6 +719,7 @@ def test_logged_reopening_suffices_at_a_peer_that_has_no_contact(rig):
     assert list_states(rig.base) == list_states(rig.other) == ["closed"]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("is_author_revoked", [False, True])
 def test_contact_before_a_night_without_power_reopens_no_sos(rig, is_author_revoked):
     """The steady clock omits that night, so the closure seems to have expired before the contact."""
@@ -811,6 +831,7 @@ def acknowledge_reopened_alert():
     return simulation, notice_id
 
 
+@pytest.mark.slow
 def test_one_coordinator_repeats_a_reopening():
     simulation, _ = acknowledge_reopened_alert()
     simulation.advance_time(130)
@@ -821,6 +842,7 @@ def test_one_coordinator_repeats_a_reopening():
     assert sorted(broadcasts.send_to_district.call_count for broadcasts in broadcasters) == [0, 0, 0, 2]
 
 
+@pytest.mark.slow
 def test_closure_after_a_reopening_reaches_another_team_if_its_author_then_stops():
     simulation, notice_id = acknowledge_reopened_alert()
     author, (sender, neighbor, _) = simulation.coordinators[1], simulation.handhelds
@@ -832,6 +854,7 @@ def test_closure_after_a_reopening_reaches_another_team_if_its_author_then_stops
     assert list_states(neighbor.node) == list_states(sender.node) == ["closed"]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("duration_s", [SOS_EXPIRY_S, 300], ids=["recent", "no_longer_repeated"])
 def test_reopening_is_withdrawn_only_once_the_sender_cancels(duration_s, monkeypatch):
     monkeypatch.setattr("ridgemesh.incident.closure_broadcasts.SOS_EXPIRY_S", duration_s)
@@ -904,6 +927,7 @@ def test_late_first_copy_reopens_no_sos_whose_sender_has_the_closure(rig):
     assert [list_states(node) for node in (rig.base, rig.other, rig.sender)] == [["closed"]] * 3
 
 
+@pytest.mark.slow
 def test_senders_broadcast_reopens_an_sos_after_its_closure_has_expired():
     simulation = create_command_district(
         1, links=create_chain("gateway0", "handheld0", "handheld1", "gateway0")

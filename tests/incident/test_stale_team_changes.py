@@ -44,6 +44,7 @@ def count_teammates(member):
     return len(list_teammates(member.messenger.context))
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("expected_text", ["Stop", None], ids=["assignment", "disbandment"])
 @pytest.mark.parametrize("change", ["move", "removal", "addition", "two_additions"])
 def test_change_of_other_members_does_not_undo_a_peer_s_order(change, expected_text):

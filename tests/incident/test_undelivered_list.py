@@ -33,6 +33,7 @@ def list_contents(network, status):
     return [message.content for message in list_undelivered_messages(network.endpoints[0].store, status)]
 
 
+@pytest.mark.slow
 def test_copies_of_callouts_do_not_hide_the_101st_failure(network):
     send_texts(network, "Leave the gully")
     send_texts(network, "Check in", 100)
@@ -42,6 +43,7 @@ def test_copies_of_callouts_do_not_hide_the_101st_failure(network):
     assert (contents.count("Leave the gully"), contents.count("Check in")) == (1, 100)
 
 
+@pytest.mark.slow
 def test_pending_reports_do_not_hide_a_pending_text(network):
     send_texts(network, "Leave the gully")
     for index in range(300):
@@ -49,6 +51,7 @@ def test_pending_reports_do_not_hide_a_pending_text(network):
     assert "Leave the gully" in list_contents(network, MessageStatus.PENDING)
 
 
+@pytest.mark.slow
 def test_latest_failure_is_listed_although_it_was_sent_first(network):
     send_texts(network, "Leave the gully", expiry_s=5)
     send_texts(network, "Check in", 300)
@@ -56,6 +59,7 @@ def test_latest_failure_is_listed_although_it_was_sent_first(network):
     assert "Leave the gully" in list_contents(network, MessageStatus.FAILED)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("status", [MessageStatus.PENDING, MessageStatus.FAILED])
 @pytest.mark.parametrize("scanned_count", [10_000, 150])
 def test_messages_beyond_the_first_page_are_counted_and_listed(network, monkeypatch, status, scanned_count):

@@ -28,6 +28,7 @@ def send_callout_into_a_silent_uplink(coordinator, **options):
         send_callout(coordinator, **options)
 
 
+@pytest.mark.slow
 def test_callout_that_a_failing_uplink_lost_is_sent_when_it_returns():
     simulation = create_district()
     (base,), member = simulation.coordinators, simulation.handhelds[0]

@@ -53,6 +53,7 @@ def test_handheld_behind_a_relay_notices_a_stopped_gateway_within_three_minutes(
     simulation.wait_until(lambda: not simulation.handhelds[0].node.radio.has_uplink, 180)
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("name", ["relay0", "relay1"])
 def test_coordinator_shows_a_stopped_relay_as_silent_until_it_returns(name):
     simulation = create_simulation(relay_count=2, startup_s=1000, backbone=IDLE_BACKBONE)

@@ -250,6 +250,7 @@ def test_paused_node_resumes(name):
     simulation.assert_promises_kept()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("restarts_hub", [False, True])
 @pytest.mark.parametrize("pause_s", [5, 17, 24, 60])
 def test_gateway_forwards_the_reply_that_reached_its_socket_during_a_pause(pause_s, restarts_hub):

@@ -162,6 +162,7 @@ def test_no_gateway_is_shown_in_time(fault, topology, is_plain_tnc):
         assert not handheld.get_node_status()["radio"]["has_uplink"], f"{seed=}"
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("relay_count", [0, 2])
 def test_wiped_gateway_recovers_idle_handhelds(monkeypatch, relay_count):
     """The radio makes the same random draws at both boots, so a random boot id repeats."""

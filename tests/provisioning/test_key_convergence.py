@@ -108,6 +108,7 @@ def test_late_publication_at_a_node_that_was_off_does_not_cut_it_off(name):
     assert not is_key_accepted(simulation, base, 0)
 
 
+@pytest.mark.slow
 def test_coordinator_whose_clock_stopped_learns_the_age_of_the_key():
     simulation = create_district(links=CELL)
     (base,) = simulation.coordinators

@@ -137,6 +137,7 @@ def test_overload_passes_emergencies_and_clears():
     assert compute_on_time_share(records) >= 0.95
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", range(4))
 def test_emergency_does_not_wait_for_the_backoff_of_a_routine_message(seed):
     simulation = create_district(seed, create_links([1], ["gateway0"], loss=0))

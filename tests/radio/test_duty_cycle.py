@@ -123,6 +123,7 @@ LATE_PROOFS = pytest.mark.xfail(
 )
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("timeout_s", [pytest.param(600, marks=LATE_PROOFS), 2400])
 def test_simultaneous_proofs_at_a_duty_cycle_of_one_percent_are_all_transmitted(timeout_s):
     """The gateway must admit the first proof of each packet that it has forwarded."""

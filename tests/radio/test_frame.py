@@ -60,6 +60,7 @@ def draw_frame(draw, direction, hop_count_max=4):
     )
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("direction", DIRECTIONS)
 @settings(seeded, max_examples=60)
 @given(st.data())

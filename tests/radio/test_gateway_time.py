@@ -1,5 +1,6 @@
 """Gateways share their mesh time over the backbone."""
 
+import pytest
 from support.busy_district import create_busy_district, run_traffic
 from support.simulation import create_simulation
 from support.traffic import list_transmissions
@@ -20,6 +21,7 @@ def test_gateways_out_of_radio_range_join_one_timebase():
     assert len({frame.beacon.timebase_id for frame in frames}) == 1
 
 
+@pytest.mark.slow
 def test_first_beacon_after_a_restart_continues_the_timebase():
     simulation = create_busy_district()
     gateway = simulation.gateways[0]

@@ -18,6 +18,7 @@ def count_updates(gateway, handheld):
     )
 
 
+@pytest.mark.slow
 def test_handheld_attaches_at_its_new_gateway_after_a_text_that_turns_at_a_relay():
     links = create_chain("gateway0", "handheld0") + create_chain("gateway1", "relay0", "handheld1")
     simulation = create_simulation(links=links, startup_s=300)

@@ -38,6 +38,7 @@ def test_outsider_on_the_coordinators_hub_is_reached_beside_an_isolated_gateway(
     assert is_proven(handheld, message_id)
 
 
+@pytest.mark.slow
 def test_handheld_behind_a_relay_of_a_post_reaches_an_outsider():
     links = create_chain("gateway0", "relay0", "relay1", "gateway1") + create_chain("relay0", "handheld0")
     simulation = create_simulation(links=links, backbone={"announces_per_s": 0.1}, outsider_count=1)

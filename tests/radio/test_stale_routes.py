@@ -45,6 +45,7 @@ def test_former_relay_does_not_take_a_handheld_back_with_its_list(new_relay, see
     assert_delivered(simulation, coordinator, handheld, 30)
 
 
+@pytest.mark.slow
 def test_relay_repeats_an_update_that_it_had_to_drop():
     simulation = create_simulation(relay_count=1, handheld_count=1, startup_s=0)
     handheld = simulation.handhelds[0]

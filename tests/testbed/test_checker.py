@@ -77,6 +77,7 @@ def intercept_uplink(gateway, consume_packet):
     gateway.node.receive_uplink_bytes = receive_uplink_bytes
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("kind", "transform_messages", "node", "detail"),
     [

@@ -237,6 +237,7 @@ def test_dropped_responses_to_simultaneous_requests_for_one_path(monkeypatch):
         assert f"for {violation['node'].replace('gateway', 'handheld')} " in violation["detail"]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("is_faulty", [False, True])
 def test_limit_on_outsiders_bytes_that_counts_members_packets(monkeypatch, is_faulty):
     simulation, admit_packet = create_contacted_simulation(), UntaggedAirtime.admit_packet

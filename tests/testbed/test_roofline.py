@@ -44,6 +44,7 @@ def test_airtime_follows_framing_loss_and_encoding(run_roofline):
     assert get_airtimes_s(CELLS, "outsider0")[0] > separate_s + 1
 
 
+@pytest.mark.slow
 def test_each_direction_of_a_link_has_its_own_loss(run_roofline):
     def run_with_losses(upward_loss, downward_loss):
         return run_roofline([[*link[:3], downward_loss, 20, upward_loss] for link in CELLS])

@@ -143,6 +143,7 @@ def test_callout_is_resent_when_its_recipient_attaches(off_s):
     simulation.wait_until(lambda: all(member.list_inbox_contents() for member in members), timeout_s=100)
 
 
+@pytest.mark.slow
 def test_long_callout_goes_first_to_members_that_attached_before_the_coordinator_started():
     simulation = create_district(1)
     coordinator, members = simulation.coordinators[0], simulation.handhelds[5::25]

@@ -87,6 +87,7 @@ def test_callout_is_proven_after_a_bounded_number_of_copies_in_cells_with_member
     assert copy_counts == {"gateway0": 1, "relay0": CELL_COPY_COUNT_MAX, "gateway1": 1}
 
 
+@pytest.mark.slow
 def test_team_message_is_broadcast_and_shown_only_for_the_team(simulation):
     host = simulation.coordinators[0].host
     groups = GroupService(host.node.messenger)
@@ -125,6 +126,7 @@ def test_unicast_repairs_a_missed_broadcast_and_a_lost_proof_and_an_absent_membe
     assert [len(node.list_inbox_contents()) for node in (late, restarted, absent)] == [1, 1, 0]
 
 
+@pytest.mark.slow
 def test_second_copy_reaches_a_relay_whose_first_copy_was_lost(simulation):
     with patch.object(CellBroadcaster, "_send_relay_copies"):
         send_callout(simulation)

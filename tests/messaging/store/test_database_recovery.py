@@ -84,6 +84,7 @@ def restart_from_file(endpoint, path, data):
     endpoint.restart_messenger()
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(
     ("original", "altered"),
     [

@@ -101,6 +101,7 @@ def test_sos_with_a_latitude_out_of_range_is_kept_and_sent(tmp_path, network, se
     assert recipient.list_event_contents("shown") == [sos]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("column", ["sender", "message_id", "received_at_s"])
 @pytest.mark.parametrize("mask", [1 << 36, 3 << 36])
 def test_altered_column_is_corrected_or_marked(tmp_path, network, sender, recipient, column, mask):
