@@ -136,7 +136,7 @@ A model that wrote none of these changes reviewed each removed or altered line o
 
 | Commit | Change | Verdict |
 | --- | --- | --- |
-| 874ffc3 | More tests are `slow`, and the stability cases run beside other steps. | As strict. The two slow steps collect 50 and 3,240 tests, and the single one 3,290. A background step records its failure in the same file, which is read after all steps have ended. |
+| 874ffc3, d783e90 | More tests are `slow`, and the stability and cluster tests run beside other steps. | As strict. The three slow steps together collect the same 3,290 tests as a single one. A background step records its failure in the same file, which is read after all steps have ended. |
 | 6f41e9f | The checker's `congested` | Stricter: members' packets no longer count toward the 4,500 bytes. A refusal beyond an airtime limit no longer needs a queue that is not empty, but a status lists no other refusal. |
 | 6f41e9f | Only the member channel hands a reply on. | Sound. It removes an excuse for a real drop, and a false report, and each has a test. Seed 6004 of `one_percent_can_transmit` passes unchanged. The long wait itself has a new expected failure. |
 | f45aaee | The planted fault `drop_packets_for` spares announces. | As strict. With the earlier fault, the corrected checker reports a dropped path response in the two cases that expect no report. The cases that expect a report still get it. |
@@ -146,6 +146,8 @@ A model that wrote none of these changes reviewed each removed or altered line o
 | 54a213e | The expected failure `altered_while_the_node_runs` moved from an outsider's name to a counter. | Sound. The first case passes as its own test, which requires that the altered row is not returned. |
 | 983bf88 | `create_contact` is split in two. | The steps are the same. |
 | e794de6 | Two new tests of the handover changed with its rules. | Sound. Messages over 72 hours old are not sent, which has the expected failure `late_revocation`. |
+| 00802a8 | `proves_an_sos_in_bounded_time` has a deadline for each case. | Stricter. Each deadline is shorter, and two cases are new. |
+| d783e90 | `one_event_in_the_timeline` also runs with slow notices. | Stricter. The earlier case remains. |
 
 Every other expected failure that lost its mark passes with its assertions unchanged. Where a fix is partial, the remainder has its own.
 Each new one is strict and names `AssertionError`. With `--runxfail`, each failed on its bug's assertion in two runs with different hash seeds.
