@@ -19,3 +19,4 @@
   | Three of four requests are for the key, and it keeps its server four times as long | 2 | 125 s |
 
   None meets the limit, so none was kept. The first sends every ordinary revocation through the early grant. The others raise the request rate of a relay that gets no grant, such as a revoked one, on a channel that is already full. Their effect under a duty cycle was not measured.
+- **On real processes.** The tester of the last recorded histories, a model, saw 3 to 10.5 minutes in most runs. In one run with RNodes, 8 additions and faults, the relays took 18 to 21 minutes, and four handhelds still lacked the revocation at the end. That run was not traced.
