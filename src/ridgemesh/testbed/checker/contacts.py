@@ -29,6 +29,8 @@ class Reply(NamedTuple):
     served_at_s: float
     is_from_member: bool
     is_anonymous: bool  # Anyone who knows the handheld's address could have sent it.
+    is_on_accepted_link: bool
+    has_outsider_contact: bool  # The handheld has written to an outsider in the last 30 minutes.
 
 
 class _Request(NamedTuple):
@@ -87,6 +89,7 @@ class ContactLog:
 
     def find_reply(self, gateway: str, packet: BackbonePacket, decoded: ChannelPacket) -> Reply | None:
         """Return the reply in the inbound `packet`, if it answers a contact of the last 30 minutes."""
+        is_on_accepted_link = False
         if member_packet := decoded.member_packet:
             handheld, content, is_anonymous = member_packet.destination, member_packet.payload, False
             peer = member_packet.source if decoded.alternative_id is None else COMMAND_ADDRESS
@@ -94,7 +97,8 @@ class ContactLog:
         elif decoded.is_tagged or packet.context == Context.KEEPALIVE:
             return None
         elif request := self._requests.get((gateway, packet.destination)):
-            handheld, contacted_at_s, is_anonymous = request
+            handheld, contacted_at_s, is_on_accepted_link = request
+            is_anonymous = is_on_accepted_link
             is_closed = (gateway, handheld, packet.destination[:PREFIX_BYTES]) in self._closed_links
             if is_closed and packet.destination_type is DestinationType.LINK:
                 return None
@@ -114,8 +118,18 @@ class ContactLog:
         if now_s > contacted_at_s + CONTACT_LIFETIME_S:
             return None
         name, (server, served_at_s) = self._names[handheld], self._servers[handheld]
+        outsider_contact_s = self._contact_times_s.get((handheld, _ANY_OUTSIDER), -math.inf)
         return Reply(
-            name, content, now_s, contacted_at_s, server, served_at_s, decoded.is_tagged, is_anonymous
+            name,
+            content,
+            now_s,
+            contacted_at_s,
+            server,
+            served_at_s,
+            decoded.is_tagged,
+            is_anonymous,
+            is_on_accepted_link,
+            now_s <= outsider_contact_s + CONTACT_LIFETIME_S,
         )
 
     def _record_contact(self, gateway: str, source: int, peer: int | None) -> None:

@@ -4,9 +4,10 @@ import math
 from collections import defaultdict
 from collections.abc import Container
 from dataclasses import dataclass, field
+from typing import NamedTuple
 from zlib import crc32
 
-from ridgemesh.backbone.packet import BackbonePacket, PacketType
+from ridgemesh.backbone.packet import BackbonePacket, Context, PacketType
 from ridgemesh.core.ports import RadioParameters
 from ridgemesh.core.sizes import ADDRESS_BYTES
 from ridgemesh.testbed.checker.contacts import Reply
@@ -17,8 +18,18 @@ UNPROVEN_AIRTIME_MAX_S = 32
 BURST_GAP_S = 55
 EARLIER_BURST_AIRTIME_MAX_S = 16  # This much of earlier unproven bursts counts toward the current one.
 EARLIER_BURST_LIFETIME_S = 900
+ACCEPTED_LINK_SHARE = 0.015
+ACCEPTED_LINK_BURST_S = 12
 
 _FRAME_OVERHEAD_BYTES = 24
+_CONTROL_CONTEXTS = Context.LINK_RTT, Context.LINK_IDENTIFY, Context.LINK_CLOSE
+
+
+class _LinkArrival(NamedTuple):
+    body_checksum: int
+    time_s: float
+    airtime_s: float
+    is_stranger_control: bool
 
 
 @dataclass(slots=True)
@@ -34,10 +45,16 @@ class OutsiderAirtime:
         self._arrivals: list[tuple[int, float, float]] = []  # Body checksum, time and airtime.
         self._bursts: defaultdict[str, _Burst] = defaultdict(_Burst)  # By handheld.
         self._excess_checksums: set[int] = set()  # Of the packets beyond `UNPROVEN_AIRTIME_MAX_S`.
+        self._link_arrivals: defaultdict[str, list[_LinkArrival]] = defaultdict(list)  # On accepted links.
 
     def record_reply(self, reply: Reply, packet: BackbonePacket) -> None:
         airtime_s = self._radio.get_airtime_s(len(reply.content) + _FRAME_OVERHEAD_BYTES)
         self._arrivals.append((crc32(packet.body), reply.arrived_at_s, airtime_s))
+        if reply.is_on_accepted_link:
+            is_stranger_control = packet.context in _CONTROL_CONTEXTS and not reply.has_outsider_contact
+            self._link_arrivals[reply.handheld].append(
+                _LinkArrival(crc32(packet.body), reply.arrived_at_s, airtime_s, is_stranger_control)
+            )
         burst = self._bursts[reply.handheld]
         if (gap_s := reply.arrived_at_s - burst.latest_arrival_s) > BURST_GAP_S:
             remainder_max_s = EARLIER_BURST_AIRTIME_MAX_S if gap_s <= EARLIER_BURST_LIFETIME_S else 0
@@ -54,6 +71,20 @@ class OutsiderAirtime:
             for burst in self._bursts.values():
                 for key in packet.destination, packet.body[:ADDRESS_BYTES]:
                     burst.unproven_airtime_s = max(0, burst.unproven_airtime_s - burst.airtimes_s.pop(key, 0))
+
+    def consume_stranger_control(self, handheld: str, body_checksum: int) -> bool:
+        """Return whether the untransmitted packet is a stranger's link control beyond half of the burst.
+
+        It took no airtime, so it counts toward no later packet's limit.
+        """
+        arrivals, used_s, previous_s = self._link_arrivals[handheld], 0.0, 0.0
+        for arrival in arrivals:
+            used_s = max(0, used_s - ACCEPTED_LINK_SHARE * (arrival.time_s - previous_s)) + arrival.airtime_s
+            previous_s = arrival.time_s
+            if arrival.body_checksum == body_checksum:
+                arrivals.remove(arrival)
+                return arrival.is_stranger_control and used_s > ACCEPTED_LINK_BURST_S / 2
+        return False
 
     def is_limit_exceeded(self, body_checksum: int, refused_checksums: Container[int]) -> bool:
         """Return whether the packet with `body_checksum` exceeded its handheld's or the gateway's airtime."""

@@ -275,10 +275,12 @@ class ReplyChecker:
             return "targeted_flood"
         if self._is_unreachable(copy, held_until_s):
             return "unreachable"
-        is_refused = not (reply.is_from_member or copy.recipient) and self.loads[
-            copy.gateway
-        ].consume_refusal(copy.body_checksum, copy.received_at_s)
-        return "congested" if is_refused else None
+        if reply.is_from_member or copy.recipient:
+            return None
+        load = self.loads[copy.gateway]
+        if load.outsider_airtime.consume_stranger_control(reply.handheld, copy.body_checksum):
+            return "stranger_link_control"
+        return "congested" if load.consume_refusal(copy.body_checksum, copy.received_at_s) else None
 
     def _was_backbone_down(self, copy: _Copy) -> bool:
         """Return whether either end was disconnected when the reply had to go to another node."""
