@@ -4,8 +4,10 @@ import struct
 from collections.abc import Iterable
 from typing import NamedTuple
 
+from ridgemesh.backbone.packet import Context
 from ridgemesh.core.arena import Arena
 from ridgemesh.core.errors import MalformedPacketError
+from ridgemesh.core.payloads import LinkData, parse_payload
 from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.core.sizes import ADDRESS_BYTES
 from ridgemesh.radio.link.queue import PacketQueue, compute_digest
@@ -54,6 +56,27 @@ def is_link_fragment(packet: Packet) -> bool:
         return packet.kind is PacketKind.FRAGMENT and split_fragment(packet).kind is PacketKind.LINK
     except MalformedPacketError:
         return False
+
+
+def _get_link_context(packet: Packet) -> int | None:
+    try:
+        payload = parse_payload(packet) if packet.kind is PacketKind.LINK else None
+    except MalformedPacketError:
+        return None
+    return payload.context if isinstance(payload, LinkData) else None
+
+
+def is_link_rtt(packet: Packet) -> bool:
+    """Return whether `packet` is the round-trip packet, which completes the handshake of a link."""
+    return _get_link_context(packet) == Context.LINK_RTT
+
+
+def completes_link_content(packet: Packet) -> bool:
+    """Return whether `packet` is a link's message or identification, or a link packet's last fragment."""
+    if is_link_fragment(packet):
+        fragment = split_fragment(packet)
+        return fragment.fragment_index == fragment.fragment_count - 1
+    return _get_link_context(packet) in (Context.NONE, Context.LINK_IDENTIFY)
 
 
 def is_outsider_content(packet: Packet) -> bool:

@@ -43,6 +43,7 @@ class LinkTable:
         self._links: dict[bytes, Link] = {}  # By link id prefix, oldest first.
         # Those whose initiator sent a message before it identified itself, as a stock client does.
         self._delivery_prefixes: set[bytes] = set()
+        self._emergency_prefixes: set[bytes] = set()  # Those that an emergency has requested.
         self._senders: dict[bytes, bytes] = {}  # By prefix: who sent a verified message on an accepted link.
         # The last active state of closed links. A short close overtakes a long message on the radio.
         self._closed_links: OrderedDict[bytes, Link] = OrderedDict()
@@ -145,12 +146,7 @@ class LinkTable:
         self.flush_packets(now_s)
 
     def pop_packets(self, is_emergency: bool = False) -> list[Packet]:
-        packets = [
-            payloads.create_outbound_packet(
-                self._context.short_address, _create_payload(packet), is_emergency
-            )
-            for packet in self._packets
-        ]
+        packets = [self._create_radio_packet(packet, is_emergency) for packet in self._packets]
         self._packets.clear()
         self._update_table()
         return packets
@@ -158,6 +154,15 @@ class LinkTable:
     def flush_packets(self, now_s: float) -> None:
         for packet in self.pop_packets():
             self._replies.send_reply(packet, now_s)
+
+    def _create_radio_packet(self, packet: BackbonePacket, is_emergency: bool) -> Packet:
+        """The round-trip packet has the priority of the link's request, because the message waits for it."""
+        if is_emergency and packet.packet_type == PacketType.LINK_REQUEST:
+            self._emergency_prefixes.add(compute_link_id(packet)[: payloads.PREFIX_BYTES])
+        elif packet.context == Context.LINK_RTT:
+            is_emergency |= packet.destination[: payloads.PREFIX_BYTES] in self._emergency_prefixes
+        payload = _create_payload(packet)
+        return payloads.create_outbound_packet(self._context.short_address, payload, is_emergency)
 
     def _accept_request(self, body: bytes, now_s: float) -> None:
         identity, random = self._context.identity, self._context.random
@@ -199,6 +204,7 @@ class LinkTable:
         """Remove closed links and recompute `timer_s`."""
         self._links = {key: link for key, link in self._links.items() if link.state is not LinkState.CLOSED}
         self._delivery_prefixes.intersection_update(self._links)
+        self._emergency_prefixes.intersection_update(self._links)
         self._senders = {prefix: sender for prefix, sender in self._senders.items() if prefix in self._links}
         request_time_s = self._requests[0][0] if self._requests else math.inf
         self.timer_s = min([request_time_s, *(link.get_timer() for link in self._links.values())])

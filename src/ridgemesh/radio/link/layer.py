@@ -22,7 +22,7 @@ from ridgemesh.core.radio_packet import NEARBY_ADDRESS, Packet, PacketKind
 from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.broadcast import is_broadcast_part
 from ridgemesh.radio.context import RadioContext
-from ridgemesh.radio.fragments import is_link_fragment
+from ridgemesh.radio.fragments import completes_link_content, is_link_fragment, is_link_rtt
 from ridgemesh.radio.link.feedback import ACK_LIFETIME_S, INDICATION_COPY_COUNT, Feedback, create_indication
 from ridgemesh.radio.link.queue import (
     AWAITS_PROOF_FLAG,
@@ -215,9 +215,31 @@ class LinkLayer:
         """Return the waiting entries that have a route, with their next hops."""
         return [
             entry._replace(next_hop=next_hop)
-            for entry in self.list_entries(EntryState.WAITING)
-            if (next_hop := self._routes.get_next_hop(entry))
+            for entry in self._list_unblocked_entries()
+            if entry.state == EntryState.WAITING
+            and (next_hop := self._routes.get_next_hop(entry))
             and self._get_pause_end_s(entry, next_hop) <= now_s
+        ]
+
+    def _list_unblocked_entries(self) -> list[QueueEntry]:
+        """Omit the waiting link content that would overtake a round-trip packet from the same handheld.
+
+        A stock client ignores a link's content until it has that packet. Second copies have their own order.
+        """
+        entries, read_packet = self.queue.list_entries(), self.queue.read_packet
+        handshakes = [
+            (entry.source, entry.is_first_outsider_copy)
+            for entry in entries
+            if entry.kind == PacketKind.LINK and entry.is_upward and is_link_rtt(read_packet(entry))
+        ]
+        if not handshakes:
+            return entries
+        return [
+            entry
+            for entry in entries
+            if entry.state != EntryState.WAITING
+            or (entry.source, entry.is_first_outsider_copy) not in handshakes
+            or not completes_link_content(read_packet(entry))
         ]
 
     def pause_messages(self, duration_s: float, now_s: float) -> None:
@@ -500,7 +522,7 @@ class LinkLayer:
         """Recompute the three times after a change to the queue or the routes."""
         self.due_s = self.emergency_due_s = self.timer_s = math.inf
         self._updated_s = now_s
-        for entry in self.queue.list_entries():
+        for entry in self._list_unblocked_entries():
             if entry.state != EntryState.WAITING:
                 self.timer_s = min(self.timer_s, entry.due_s)
                 continue
