@@ -6,8 +6,10 @@ from support.membership import create_addition, create_district, revoke_node
 from support.simulation import create_chain
 
 from ridgemesh.crypto.roster import Role
-from ridgemesh.crypto.roster_changes import get_update
-from ridgemesh.node.updates.messages import UpdateType
+from ridgemesh.crypto.roster_changes import KEY_REPLACEMENT, get_update
+from ridgemesh.node.updates.messages import UpdateType, parse_message
+from ridgemesh.node.updates.radio_distributor import RadioDistributor
+from ridgemesh.radio.wire.frame import parse_frame
 from ridgemesh.testbed.sim.authority import publish_changes
 
 
@@ -75,6 +77,46 @@ def test_key_overtakes_the_additions_after_eight_lost_early_grants(name):
     revoke_node(simulation, simulation.nodes["handheld1"])
     simulation.wait_until(lambda: node.host.membership.key_epoch == 1, 400)
     assert len(lost_grants) == 8
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_handheld_learns_its_revocation_behind_four_additions_in_two_minutes(seed):
+    simulation = create_district(seed, links=create_chain("gateway0", "handheld0"), modem="plain")
+    (lost,), (base,) = simulation.handhelds, simulation.coordinators
+    additions = (create_addition(Role.HANDHELD, f"new {index}") for index in range(4))
+    publish_changes(simulation.district, base.host, *additions)
+    revoke_node(simulation, lost)
+    simulation.wait_until(lambda: lost.host.membership.is_revoked, 120)
+    assert lost.host.membership.key_epoch == 0
+
+
+@pytest.mark.parametrize(
+    ("name", "is_signed", "expected_type"),
+    [
+        ("handheld0", True, UpdateType.UPDATE_CHUNK),
+        ("handheld0", False, UpdateType.UPDATE_CHUNK),
+        ("handheld1", True, UpdateType.EARLY_KEY_GRANT),
+        ("relay0", True, None),
+    ],
+)
+def test_only_a_revoked_handheld_gets_a_chunk_for_an_early_request(name, is_signed, expected_type):
+    simulation = create_district(startup_s=0)
+    gateway, requester, now_s = simulation.gateways[0], simulation.nodes[name], 0.0
+    publish_changes(simulation.district, gateway.host, create_addition(Role.HANDHELD), KEY_REPLACEMENT)
+    for node in simulation.handhelds[0], simulation.relays[0]:
+        if is_signed:
+            revoke_node(simulation, node, gateway)
+        else:
+            gateway.host.membership.pending_revocations |= {node.host.membership.short_address}
+    server, client = (
+        RadioDistributor(node.node.context, node.node.updater, lambda: 0, list, now_s)
+        for node in (gateway, requester)
+    )
+    request = requester.node.updater.create_early_request(1)
+    data = client._encode_frame(gateway.host.membership.short_address, request)
+    assert server.receive_frame(parse_frame(data), data, None, now_s)
+    response = server.take_frame(now_s)
+    assert (response and parse_message(parse_frame(response).update[2:]).message_type) == expected_type
 
 
 @pytest.mark.slow

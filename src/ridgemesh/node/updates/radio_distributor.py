@@ -237,6 +237,10 @@ class RadioDistributor:
 
     def _schedule_response(self, requester: int, request: UpdateMessage, earliest_s: float) -> None:
         """A relay's request replaces a handheld's, because a whole subtree waits for the answer."""
+        if request.message_type == UpdateType.EARLY_KEY_REQUEST and self._is_revoked_handheld(requester):
+            # It gets no key, and silence would look like a loss. The updates tell it of its revocation.
+            # A router gets no chunk instead, because it also sends this request while it cannot store one.
+            request = request._replace(message_type=UpdateType.REQUEST)
         is_for_chunk = (
             request.message_type == UpdateType.REQUEST and request.version[0] < self._membership.roster.number
         )
@@ -247,6 +251,14 @@ class RadioDistributor:
 
     def _is_router(self, short_address: int) -> bool:
         return self._membership.roster.get_role(short_address) in ROUTER_ROLES
+
+    def _is_revoked_handheld(self, short_address: int) -> bool:
+        roster = self._membership.roster
+        if not 0 < short_address <= len(roster):
+            return False
+        record = roster.read_record(short_address)
+        is_revoked = record.is_revoked or short_address in self._membership.pending_revocations
+        return is_revoked and record.role is Role.HANDHELD
 
     def _take_response(self, now_s: float) -> tuple[int, UpdateMessage | None]:
         """A key goes before a chunk, which can also wait for the duty cycle."""
