@@ -27,4 +27,4 @@ In the two long runs that were traced, the gateway had just started and filled i
 
 **Test.** `test_handheld_learns_its_revocation_behind_four_additions_in_two_minutes` and `test_only_a_revoked_handheld_gets_a_chunk_for_an_early_request`, both simulated. The test that failed is unchanged.
 
-**Also seen.** The last text of that test takes 54 s to be proven. Its first proof arrives a few seconds before the handheld's roster lists the signer, so the handheld waits for the proof of its retry.
+**Also seen.** The last text of that test takes 54 s to be proven. In the one traced run, its first proof arrived 4 s before the update with the signer's proof key, and the handheld waited for the proof of its retry.
