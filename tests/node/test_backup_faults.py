@@ -134,3 +134,28 @@ def test_merge_restores_missing_presigned_announces(base):
     Path("copy/announces.bin").write_bytes(b"announces")
     run_line("restore copy base")
     assert (base / "announces.bin").read_bytes() == b"announces"
+
+
+@pytest.mark.parametrize("name", ["sites.csv", "state", DATABASE_NAME])
+@pytest.mark.parametrize(
+    ("source", "command"), [("base", "backup other --node base"), ("copy", "restore copy other")]
+)
+def test_dangling_symbolic_link_is_refused_by_its_name(source, command, name):
+    path = Path(source, name)
+    if path.exists():
+        path.rename("unmounted")
+    path.symlink_to("/absent/disk")
+    assert f"{path} is a symbolic link to /absent/disk, which does not exist" in run_line(command, 2)
+    assert not Path("other").exists()
+
+
+def test_backup_follows_a_symbolic_link_to_the_state_directory(base):
+    (base / "state").symlink_to((base / "state").rename("disk").resolve())
+    run_line("backup other --node base")
+    assert b"Segment clear" in Path("other", DATABASE_NAME).read_bytes()
+
+
+@pytest.mark.parametrize("command", ["backup loop --node base", "restore copy loop"])
+def test_destination_that_is_a_symbolic_link_loop_is_refused(command):
+    Path("loop").symlink_to("loop")
+    assert "to loop: " in run_line(command, 2)

@@ -64,3 +64,19 @@ def test_installation_of_all_devices_skips_a_revoked_one(nodes_directory):
     assert "Skipped d/nodes/lost" in run_line("district install d --all --to usb")
     assert sorted(path.name for path in Path("usb").iterdir()) == ["alpha-1", "base", "lost_5", "north"]
     assert "still in d: 0" in run_line("district remove-secrets d --all")
+
+
+def test_destination_that_is_a_symbolic_link_loop_is_refused(nodes_directory):
+    Path("loop").symlink_to("loop")
+    expected_files = read_tree()
+    for command_line in "district backup d loop", "district install d base --to loop":
+        assert "cannot provision loop" in run_line(command_line, expected_status=2)
+    assert read_tree() == expected_files
+
+
+def test_addition_names_each_call_sign_that_replaces_a_revoked_device(nodes_directory):
+    run_line("district revoke d lost")
+    Path("roster.csv").write_text("call sign,role\nBase,coordinator\nLOST,handheld\nNew,handheld\n")
+    output = run_line("district add d roster.csv")
+    assert "LOST was revoked, so this is a replacement" in output and output.count("was revoked") == 1
+    assert "was revoked" not in run_line("district add d roster.csv")

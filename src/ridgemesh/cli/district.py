@@ -6,6 +6,7 @@ from pathlib import Path
 import click
 
 from ridgemesh.node.files import read_text_file
+from ridgemesh.node.names import normalize_name
 from ridgemesh.provisioning.cards import CARD_PREFIX, parse_card
 from ridgemesh.provisioning.district import District, PendingMember, open_district
 from ridgemesh.provisioning.installation import (
@@ -74,9 +75,15 @@ def add_members(directory: Path, spreadsheet: Path | None, cards: list[str]) -> 
     with open_district(directory) as district:
         proof_key_count = district.roster.proof_key_count
         added = district.add_members(pending_members)
+    revoked_names = {normalize_name(member.call_sign) for member in district.roster if member.is_revoked}
     for member, node_directory in added:
         origin = node_directory or f"address {member.address.hex()}"
         click.echo(f"Added {member.role.name.lower()} {member.call_sign}: {origin}")
+        if normalize_name(member.call_sign) in revoked_names:
+            click.echo(
+                f"{member.call_sign} was revoked, so this is a replacement with a new address. "
+                "If it has no new device, revoke it again and delete its row."
+            )
     if not added:
         click.echo("Everyone listed is already a member.")
     for key in district.roster.list_proof_keys()[proof_key_count:]:

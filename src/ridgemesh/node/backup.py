@@ -138,8 +138,17 @@ def _assign_owner(paths: Sequence[Path], owner: os.stat_result) -> None:
 
 
 def _check_separation(source: Path, destination: Path) -> None:
-    if destination.resolve().is_relative_to(source.resolve()):
+    # `Path.resolve` raises `RuntimeError` for a symbolic link loop.
+    if Path(os.path.realpath(destination)).is_relative_to(source.resolve()):
         raise InputError(f"{destination} is inside {source}; choose a separate directory")
+
+
+def _check_link_target(path: Path) -> None:
+    if path.is_symlink() and not path.exists():
+        raise InputError(
+            f"{path} is a symbolic link to {path.readlink()}, which does not exist; "
+            "mount or restore its target, or delete the link"
+        )
 
 
 def _copy_messages(source: NodeLayout, target: NodeLayout, checks_rows: bool = False) -> None:
@@ -158,6 +167,8 @@ def _copy_node(source: NodeLayout, target: NodeLayout, checks_rows: bool = False
         prefixes = ".", f"{state}.replaced-"
         return [name for name in names if name in (source.api_port.name, state) or name.startswith(prefixes)]
 
+    for path in source.state_directory, source.database:  # Else the copy would silently have no messages.
+        _check_link_target(path)
     # The keys come last, so that a kill during this long step leaves none behind.
     _copy_messages(source, target, checks_rows)
     shutil.copytree(
@@ -173,6 +184,7 @@ def _copy_node(source: NodeLayout, target: NodeLayout, checks_rows: bool = False
 
 def _copy_file(source_path: str, target_path: str) -> None:
     """The copy is private, whichever modes the backup's file system has."""
+    _check_link_target(Path(source_path))
     descriptor = os.open(target_path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o600)
     with open(descriptor, "wb") as target, open(source_path, "rb") as source:
         shutil.copyfileobj(source, target)

@@ -1,5 +1,6 @@
 """Takes devices' secrets out of a district directory, and copies the rest as a backup."""
 
+import os
 import shutil
 from collections.abc import Sequence
 from pathlib import Path
@@ -75,7 +76,8 @@ def back_up_district(layout: DistrictLayout, destination: Path) -> None:
 
 
 def _check_outside_district(layout: DistrictLayout, destination: Path) -> None:
-    if destination.resolve().is_relative_to(layout.directory.resolve()):
+    # `Path.resolve` raises `RuntimeError` for a symbolic link loop.
+    if Path(os.path.realpath(destination)).is_relative_to(layout.directory.resolve()):
         raise InputError(f"{destination} is inside the district directory {layout.directory}")
 
 
