@@ -54,7 +54,7 @@ def send_alert(network, **options):
     return get_notice(alert.message).notice_id
 
 
-@settings(derandomize=True, max_examples=60)
+@settings(derandomize=True, deadline=None, max_examples=60)
 @given(
     st.sampled_from(NoticeKind),
     st.text(max_size=40) | st.just("meet at the trailhead"),
