@@ -235,7 +235,7 @@ class NodeService:
                 config.gpsd,
                 config.report_to,
                 config.report_interval_s,
-                mailbox.send_message,
+                mailbox.send_position_report,
                 self._get_congestion_level,
                 config.overdue_after_s,
             )

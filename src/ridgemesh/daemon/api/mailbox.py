@@ -22,6 +22,7 @@ from ridgemesh.daemon.schema import (
     ProofRecord,
 )
 from ridgemesh.messaging.model import (
+    COMMAND_RECIPIENT,
     GROUP_NOTICE_KINDS,
     Answer,
     InboxMessage,
@@ -162,6 +163,12 @@ class Mailbox:
             return self.format_outbox_message(
                 self.messenger.send_message(recipient, content, now_s, **values)
             )
+
+    def send_position_report(self, request: Mapping[str, Any]) -> OutboxRecord:
+        """The default `report_to`, "command", means the coordinators even if a member has that call sign."""
+        if request["to"] == "command" and (name := format_call_sign(COMMAND_RECIPIENT, self._roster)):
+            request = {**request, "to": name}
+        return self.send_message(request)
 
     def resolve_idempotency_key(self, route: str, values: dict[str, Any]) -> OutboxMessage | None:
         """Return the first message of a repeated request, or else bind the key in `values` to the request.
