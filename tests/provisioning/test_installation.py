@@ -4,8 +4,12 @@ import shutil
 from pathlib import Path
 
 from support.commands import read_tree, run_line
+from support.processes import create_identity
 
+from ridgemesh.crypto.roster import Role, create_member
+from ridgemesh.crypto.roster_changes import encode_addition
 from ridgemesh.node.directory import load_node, lock_directory
+from ridgemesh.provisioning.district import open_district
 
 
 def read_secrets(directory):
@@ -80,3 +84,22 @@ def test_addition_names_each_call_sign_that_replaces_a_revoked_device(nodes_dire
     output = run_line("district add d roster.csv")
     assert "LOST was revoked, so this is a replacement" in output and output.count("was revoked") == 1
     assert "was revoked" not in run_line("district add d roster.csv")
+
+
+def test_team_cell_with_only_a_dash_is_blank():
+    Path("roster.csv").write_text(
+        "call sign,role,team\nNorth,gateway,-\nDog 1,handheld,\nDog 2,handheld,--\n"
+    )
+    run_line("provision roster.csv d --hub 127.0.0.1:1")
+    assert [member.team for member in load_node(Path("d/nodes/north")).membership.roster] == [""] * 3
+
+
+def test_dash_team_of_an_earlier_release_takes_no_new_member_and_conflicts_with_no_row(nodes_directory):
+    with open_district(Path("d")) as district:
+        member = create_member(0, create_identity("Old").public_key, Role.HANDHELD, "Old", "-")
+        district._commit_roster(district._sign_changes([encode_addition(member)]))
+    Path("roster.csv").write_text("call sign,role,team\nNorth,gateway,-\nOld,handheld,\nNew,handheld,\n")
+    assert run_line("district add d roster.csv").count("Added") == 1
+    assert "already a member" in run_line("district add d roster.csv")
+    roster = load_node(nodes_directory / "new").membership.roster
+    assert [member.team for member in roster if member.call_sign in ("Old", "New")] == ["-", ""]

@@ -101,7 +101,8 @@ def _check_existing_member(member: Member, row: RosterRow, card_key: bytes | Non
             f"{member.call_sign!r} is already a member with another key; use another call sign or, if that "
             "device is lost, revoke it first, which is permanent"
         )
-    if row.role is not member.role or row.team not in (member.team, "" if card_key else member.team):
+    is_same_team = normalize_name(row.team) == normalize_name(member.team) or (card_key and not row.team)
+    if row.role is not member.role or not is_same_team:
         raise InputError(
             f"{member.call_sign!r} is already a member with the role {member.role.name.lower()} and the team "
             f"{member.team!r}; repeat those or use another call sign"
@@ -170,7 +171,8 @@ class District:
         self, pending_members: Sequence[PendingMember]
     ) -> tuple[list[Member], dict[Member, Identity]]:
         active = {normalize_name(m.call_sign): m for m in self.roster if not m.is_revoked}
-        teams = {normalize_name(member.team): member.team for member in active.values()}
+        # A cell such as "-" is normalized to "", and is no team.
+        teams = {normalize_name(member.team): member.team for member in active.values()} | {"": ""}
         public_keys = {member.public_key for member in self.roster}
         members: list[Member] = []
         identities = {}
