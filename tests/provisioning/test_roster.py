@@ -204,3 +204,37 @@ def test_revoked_member_gets_no_key_from_a_node_that_has_only_part_of_a_merge():
         assert not updater.create_preview([address]).payload
         relay_address = simulation.relays[0].host.membership.short_address
         assert updater.create_response(relay_address, request, 74, base.host.now_s)
+
+
+@pytest.mark.parametrize("role", [Role.GATEWAY, Role.RELAY, Role.HANDHELD])
+def test_second_merge_does_not_readmit_a_member_that_the_abandoned_history_revoked(role):
+    backup = extend_roster(create_roster(1), create_addition(role, "lost"))
+    other = extend_roster(create_roster(1), create_addition(Role.HANDHELD, "first"))
+    merged = merge_rosters(AUTHORITY, extend_roster(backup, encode_revocation(2)), other).roster
+    restored = extend_roster(backup, create_addition(Role.HANDHELD, "second"))
+    result = merge_rosters(AUTHORITY, restored, merged)
+    assert [member.call_sign for member in result.roster if not member.is_revoked] == [
+        "H1",
+        "first",
+        "second",
+    ]
+    for roster in other, backup, merged, restored:
+        assert_roster_reaches(roster, result.roster)
+
+
+def test_merge_gives_a_team_one_spelling():
+    def add_handhelds(*rows):
+        members = (
+            create_member(0, name.encode().ljust(64), Role.HANDHELD, name, team) for name, team in rows
+        )
+        return extend_roster(create_roster(1), *map(encode_addition, members))
+
+    own = add_handhelds(("dog-2", "Dog team"), ("rope-1", "Rope"), ("lone", ""))
+    other = add_handhelds(("dog-1", "Dog Team"), ("dash", "-"))
+    teams = {member.call_sign: member.team for member in merge_rosters(AUTHORITY, own, other).roster}
+    assert [teams[name] for name in ("dog-1", "dog-2", "rope-1", "lone")] == [
+        "Dog Team",
+        "Dog Team",
+        "Rope",
+        "",
+    ]

@@ -5,7 +5,7 @@ from functools import partial
 from typing import NamedTuple
 
 from ridgemesh.crypto.identity import Identity
-from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES, Member, Roster
+from ridgemesh.crypto.roster import Member, Roster
 from ridgemesh.crypto.roster_changes import (
     KEY_REPLACEMENT,
     encode_abandonment,
@@ -68,12 +68,16 @@ def merge_rosters(authority: Identity, own: Roster, other: Roster) -> MergeResul
         if member.is_revoked and (match := roster.find_member(member.address)):
             sign_change(roster, authority, encode_revocation(match.short_address))
     call_signs = {normalize_name(member.call_sign) for member in roster if not member.is_revoked}
+    teams = {normalize_name(member.team): member.team for member in roster if not member.is_revoked} | {
+        "": ""
+    }
     for member in abandoned:
         if member.is_revoked or roster.find_record(member.address):
             continue
         if normalize_name(member.call_sign) in call_signs:
             result.dropped_members.append(member)
         else:
+            member = member._replace(team=teams.get(normalize_name(member.team), member.team))
             sign_change(roster, authority, encode_addition(member))
             result.readded_members.append(member)
     for key in abandoned.list_proof_keys():
@@ -103,10 +107,11 @@ def _list_replacement_members(history: Roster, merged: Roster) -> list[Member]:
 def _add_revoked_members(authority: Identity, roster: Roster, abandoned: Roster) -> None:
     """Keep the remaining records and proof keys of `abandoned`, for stored messages, alerts and proofs.
 
+    A record also keeps a later merge from adding its device again, so relays and gateways need one too.
     Each is a member between its addition and its revocation. The key epoch of `roster` must therefore be one
     that no node holds, and it is replaced here.
     """
-    members = [m for m in abandoned if m.role in MEMBER_ENDPOINT_ROLES and not roster.find_record(m.address)]
+    members = [m for m in abandoned if not roster.find_record(m.address)]
     for member in members:
         sign_change(roster, authority, encode_addition(member))
         if key := abandoned.find_proof_key(member.short_address):
