@@ -1,0 +1,73 @@
+"""An SOS while a handheld's roster is outdated. Each expected failure has a control that passes."""
+
+from copy import copy
+from dataclasses import replace
+from random import Random
+
+import pytest
+from support.membership import boot_as, create_addition, create_district
+from support.simulation import call_node
+
+from ridgemesh.crypto.identity import generate_identity
+from ridgemesh.crypto.roster import Role, create_member
+from ridgemesh.crypto.roster_changes import KEY_REPLACEMENT, encode_addition, encode_revocation
+from ridgemesh.incident.sos import SosService
+from ridgemesh.testbed.sim.authority import publish_changes, publish_roster, sign_changes
+
+ADDITIONS_ARE_ORDERED = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a handheld applies additions only in their order"
+)
+REQUEST_IS_NOT_URGENT = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="an SOS does not expedite the request for a new command key"
+)
+
+
+def send_sos(handheld):
+    call_node(handheld, SosService(handheld.node.messenger).send_alert, None, text="Injured")
+
+
+def count_alerts(coordinator):
+    return len(SosService(coordinator.node.messenger).list_alerts())
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("earlier_count", [0, pytest.param(60, marks=ADDITIONS_ARE_ORDERED)])
+def test_sos_beside_a_gateway_that_was_added_while_the_handheld_was_off(earlier_count):
+    simulation = create_district(links=None, handheld_count=1)
+    (gateway,), (handheld,), (base,) = simulation.gateways, simulation.handhelds, simulation.coordinators
+    simulation.crash_node(handheld)
+    identity = generate_identity(Random("south"))
+    additions = [create_addition(Role.HANDHELD, f"new {index}") for index in range(60)]
+    additions.insert(
+        earlier_count, encode_addition(create_member(0, identity.public_key, Role.GATEWAY, "South"))
+    )
+    publish_changes(simulation.district, base.host, *additions)
+    roster = base.host.membership.roster
+    short_address = roster.find_member(identity.address).short_address
+    boot_as(gateway, identity, replace(gateway.host.membership, roster=roster, short_address=short_address))
+    simulation.advance_time(60)
+    simulation.restart_node(handheld)
+    send_sos(handheld)
+    simulation.advance_time(120)
+    assert count_alerts(base) == 1
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("revocation_count", [3, pytest.param(4, marks=REQUEST_IS_NOT_URGENT)])
+def test_sos_after_separate_revocations_of_coordinators(monkeypatch, revocation_count):
+    # Requests are spread as in a large district.
+    monkeypatch.setattr("ridgemesh.node.updates.radio_distributor._WINDOW_PER_MEMBER_S", 1000)
+    simulation = create_district(links=None, gateway_count=3, handheld_count=3, coordinator_count=5)
+    base, *others = simulation.coordinators
+    roster = copy(base.host.membership.roster)
+    for coordinator in others:
+        simulation.crash_node(coordinator)
+    for coordinator in others[:revocation_count]:
+        revocation = encode_revocation(coordinator.host.membership.short_address)
+        sign_changes(simulation.district, roster, revocation, KEY_REPLACEMENT)
+    publish_roster(simulation.district, base.host, roster)
+    simulation.advance_time(15)
+    for handheld in simulation.handhelds:
+        send_sos(handheld)
+    simulation.advance_time(60)
+    assert count_alerts(base) == 3
