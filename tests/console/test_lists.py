@@ -180,3 +180,16 @@ def test_editor_asks_to_replace_only_a_team_that_it_replaces(start_node, open_co
     page.wait_for_url("**#teams")
     names = [team["name"] for team in client.list_teams() if team["assignment"] == "South ridge"]
     assert (names, len(prompts)) == ((["Team1"], 0) if name == "Team1" else (["Team 1"], 1))
+
+
+def test_handheld_without_a_team_is_not_listed_in_the_team_of_its_name(
+    start_node, hub_port, open_console, tmp_path
+):
+    roster = "call sign,role,team\nbase,coordinator,\nBert,handheld,Medic\nMedic,handheld,\n"
+    (tmp_path / "roster.csv").write_text(roster)
+    run_line(f"provision {tmp_path}/roster.csv {tmp_path}/district --hub 127.0.0.1:{hub_port}")
+    page = open_console(start_node("district/nodes/base")[1])
+    click_link(page, "Teams")
+    expect(page.locator("summary h2")).to_have_text(["Medic", "Medic"])
+    cards = page.locator("details").all()
+    assert sorted(card.locator(".row strong").all_text_contents() for card in cards) == [["Bert"], ["Medic"]]
