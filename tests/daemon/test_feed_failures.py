@@ -9,6 +9,7 @@ from email.utils import formatdate
 from itertools import product
 from pathlib import Path
 from unittest.mock import AsyncMock, Mock, call, patch
+from urllib.parse import parse_qs
 from xml.etree.ElementTree import fromstring
 
 import pytest
@@ -17,7 +18,7 @@ from support.messaging import MemberNetwork
 from support.simulation import call_node
 
 from ridgemesh.crypto.roster import Role
-from ridgemesh.daemon.feeds.caltopo_feed import CalTopoFeed
+from ridgemesh.daemon.feeds.caltopo_feed import CALTOPO_FIX_AGE_MAX_S, CalTopoFeed
 from ridgemesh.daemon.feeds.cot_feed import CotFeed
 from ridgemesh.daemon.feeds.sources import FeedArbiter
 from ridgemesh.incident.markers import list_markers, remove_marker
@@ -109,6 +110,10 @@ def test_older_shared_position_is_not_repeated_after_a_peers_private_one(monkeyp
     assert latitudes == [46.6]
 
 
+def create_arbiter(acquire_feed):
+    return Mock(wraps=FeedArbiter(), acquire_feed=acquire_feed)
+
+
 def test_server_error_for_one_member_blocks_no_other_caltopo_report(monkeypatch):
     network = MemberNetwork(3)
     base, *members = network.endpoints
@@ -139,7 +144,7 @@ def test_caltopo_feed_with_a_fast_clock_reports_it_and_stops_claiming_its_lease(
             raise ConnectionResetError
         return True
 
-    feed = CalTopoFeed("http://127.0.0.1:1", "KEY", base.messenger, Mock(acquire_feed=acquire_feed))
+    feed = CalTopoFeed("http://127.0.0.1:1", "KEY", base.messenger, create_arbiter(acquire_feed))
     with suppress(ConnectionResetError):
         asyncio.run(feed._report_positions())
     assert claims == [True, True, False] and "clock" in feed.get_status()["error"]
@@ -288,7 +293,7 @@ def test_lone_coordinator_with_a_fast_clock_reports_only_a_fresh_fix_to_caltopo(
     monkeypatch.setattr("ridgemesh.daemon.feeds.caltopo_feed.HTTPConnection", Mock(return_value=connection))
     member.send_message(base, Location(46.5, 7.8))
     network.advance_time(10)
-    arbiter = Mock(acquire_feed=Mock(side_effect=[True, ConnectionResetError]))
+    arbiter = create_arbiter(Mock(side_effect=[True, ConnectionResetError]))
     feed = CalTopoFeed("http://127.0.0.1:1", "KEY", base.messenger, arbiter)
     with suppress(ConnectionResetError):
         asyncio.run(feed._report_positions())
@@ -310,7 +315,7 @@ def test_caltopo_feed_claims_its_lease_before_it_reports_a_fresh_fix_after_an_ol
         while not (report_claims or task.done()):
             await asyncio.sleep(0.01)
 
-    arbiter = Mock(acquire_feed=lambda server_name, is_working: claims.append(is_working) or True)
+    arbiter = create_arbiter(lambda server_name, is_working: claims.append(is_working) or True)
     feed = CalTopoFeed("http://127.0.0.1:1", "KEY", base.messenger, arbiter)
     feed._send_request = lambda query: report_claims.append(claims[-1]) or 200
     asyncio.run(asyncio.wait_for(send_fixes(), 60))
@@ -332,7 +337,7 @@ def test_delayed_fix_does_not_keep_a_standby_caltopo_feed_from_taking_over_a_fre
         network.advance_time(10)
         return False
 
-    feed = CalTopoFeed("http://127.0.0.1:1", "KEY", base.messenger, Mock(acquire_feed=acquire_feed))
+    feed = CalTopoFeed("http://127.0.0.1:1", "KEY", base.messenger, create_arbiter(acquire_feed))
     feed._exchange_request = Mock(return_value=200)
     with suppress(ConnectionResetError):
         asyncio.run(feed._report_positions())
@@ -344,7 +349,7 @@ def test_delayed_fix_does_not_make_a_standby_caltopo_feed_forward(monkeypatch):
     base, member = network.endpoints
     monkeypatch.setattr(time, "time", network.get_utc_s)
     monkeypatch.setattr("ridgemesh.daemon.feeds.caltopo_feed.POLL_INTERVAL_S", 0)
-    arbiter = Mock(acquire_feed=Mock(side_effect=[True, ConnectionResetError]))  # The holder has withdrawn.
+    arbiter = create_arbiter(Mock(side_effect=[True, ConnectionResetError]))  # The holder has withdrawn.
     feed = CalTopoFeed("http://127.0.0.1:1", "KEY", base.messenger, arbiter)
     feed._read_positions()
     member.send_message(base, Location(46.5, 7.8))
@@ -380,7 +385,39 @@ def test_failed_request_for_the_time_of_caltopo_is_retried(monkeypatch):
         network.advance_time(10)
         return take_lease()
 
-    feed = CalTopoFeed("http://127.0.0.1:1", "KEY", base.messenger, Mock(acquire_feed=acquire_feed))
+    feed = CalTopoFeed("http://127.0.0.1:1", "KEY", base.messenger, create_arbiter(acquire_feed))
     with suppress(ConnectionResetError):
         asyncio.run(feed._report_positions())
     assert feed.get_status()["sent_count"] == 1 and not feed.get_status()["error"]
+
+
+@pytest.mark.parametrize("delay_s", [1, 152], ids=["at_once", "after_the_announcement_expires"])
+@pytest.mark.parametrize(("last_recipient", "expected_latitudes"), [("base", []), ("command", [46.6])])
+def test_caltopo_gets_no_older_fix_after_a_takeover(monkeypatch, delay_s, last_recipient, expected_latitudes):
+    simulation = create_command_district()
+    (base, spare), handheld = simulation.coordinators, simulation.handhelds[0]
+    monkeypatch.setattr(time, "time", base.host.get_utc_s)
+    monkeypatch.setattr("ridgemesh.daemon.feeds.caltopo_feed.POLL_INTERVAL_S", 0)
+
+    def create_feed(node):
+        arbiter = FeedArbiter(node.node.replica, lambda: node.host.now_s)
+        return CalTopoFeed("http://127.0.0.1:1", "KEY", node.node.messenger, arbiter)
+
+    def list_reported_latitudes(feed, is_log_forwarded):
+        feed._arbiter.acquire_feed = Mock(side_effect=[is_log_forwarded, ConnectionResetError])
+        feed._send_request = Mock(return_value=200)
+        with suppress(ConnectionResetError):
+            asyncio.run(feed._report_positions())
+        return [float(parse_qs(request.args[0])["lat"][0]) for request in feed._send_request.mock_calls]
+
+    active_feed, standby_feed, first_fix_s = create_feed(base), create_feed(spare), time.time()
+    recipients = {"base": base.address, "command": COMMAND_RECIPIENT}
+    for recipient, lat in (COMMAND_RECIPIENT, 46.5), (recipients[last_recipient], 46.6):
+        submit_message(handheld, recipient, Location(lat, 7.8))
+        simulation.advance_time(10)
+        assert list_reported_latitudes(active_feed, True) == [lat]
+        simulation.advance_time(1)
+        assert list_reported_latitudes(standby_feed, False) == []
+    simulation.advance_time(delay_s)
+    assert time.time() - first_fix_s < CALTOPO_FIX_AGE_MAX_S
+    assert list_reported_latitudes(standby_feed, True) == expected_latitudes

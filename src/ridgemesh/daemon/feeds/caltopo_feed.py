@@ -14,7 +14,11 @@ from ridgemesh.crypto.roster import Member
 from ridgemesh.daemon.feeds.sources import POLL_INTERVAL_S, FeedArbiter, MemberPositions
 from ridgemesh.daemon.reconnect import CONNECT_TIMEOUT_S, Reconnector
 from ridgemesh.messaging.messenger import Messenger
-from ridgemesh.messaging.store.positions import Position, find_newest_fix_times_s
+from ridgemesh.messaging.store.positions import (
+    Position,
+    find_newest_fix_times_s,
+    list_shared_position_senders,
+)
 
 CALTOPO_FIX_AGE_MAX_S = 180
 
@@ -34,6 +38,7 @@ class CalTopoFeed:
         self._is_log_forwarded = False
         self._base_url = urlsplit(base_url)
         self._path = f"{self._base_url.path}/api/v1/position/report/{quote(connect_key, safe='')}"
+        self._server_name = self._base_url.netloc + self._path
         self._positions = MemberPositions(messenger.context)
         self._connection = Reconnector(f"CalTopo feed {base_url}")
         self._reported_positions: dict[bytes, Position] = {}
@@ -58,11 +63,11 @@ class CalTopoFeed:
 
     async def _report_positions(self) -> None:
         while True:
-            server_name = self._base_url.netloc + self._path
             # A request can take seconds, so the store is read again after each.
             await self._synchronize_clock()
             self._read_positions()
-            may_forward = self._arbiter.acquire_feed(server_name, not self.get_status()["error"])
+            self._skip_obsolete_positions()
+            may_forward = self._arbiter.acquire_feed(self._server_name, not self.get_status()["error"])
             # A delayed fix makes every feed withdraw, which is no reason for a standby feed to start.
             self._is_log_forwarded = may_forward and (self._is_log_forwarded or not self._is_last_fix_old)
             due_entries = [
@@ -82,6 +87,12 @@ class CalTopoFeed:
             # Any member's fresh fix shows that the clock works, and this node may have to send it.
             self._is_last_fix_old = not any(map(self._is_fresh, positions))
         self._known_positions = positions
+
+    def _skip_obsolete_positions(self) -> None:
+        """A peer's announcement of a newer fix can expire while the older fix is still fresh."""
+        for member, position in self._positions.read_positions().values():
+            if self._arbiter.is_fix_obsolete(self._server_name, position):
+                self._reported_positions[member.address] = position
 
     async def _synchronize_clock(self) -> None:
         """Ask for the server's time if a fix looks old on arrival, because this node's clock may be fast."""
@@ -126,6 +137,7 @@ class CalTopoFeed:
         query = urlencode(
             {"id": member.call_sign, "lat": f"{location.lat:.5f}", "lng": f"{location.lon:.5f}"}
         )
+        is_shared = member.address in list_shared_position_senders(self._context.store)
         status = await asyncio.to_thread(self._send_request, query)
         if status < HTTPStatus.INTERNAL_SERVER_ERROR and status != HTTPStatus.TOO_MANY_REQUESTS:
             self._reported_positions[member.address] = position  # Repeating it would give the same result.
@@ -133,6 +145,8 @@ class CalTopoFeed:
             self._failure_counts[member.address] += 1
             raise OSError(f"HTTP status {status}")
         del self._failure_counts[member.address]
+        if not is_shared:  # The peers have only an older fix.
+            self._arbiter.announce_fix(self._server_name, position)
         self._connection.mark_connected()
         self._sent_count += 1
 
