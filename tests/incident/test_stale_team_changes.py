@@ -6,7 +6,12 @@ from support.messaging import MemberNetwork
 
 from ridgemesh.crypto.roster import Role
 from ridgemesh.incident.assignments import list_teammates, read_assignments
-from ridgemesh.incident.team_changes import TeamService, find_newest_assignment, get_assignment_status
+from ridgemesh.incident.team_changes import (
+    TEAM_EXPIRY_S,
+    TeamService,
+    find_newest_assignment,
+    get_assignment_status,
+)
 from ridgemesh.incident.timeline import Timeline
 from ridgemesh.messaging.store.incidents import Incident
 
@@ -14,8 +19,9 @@ from ridgemesh.messaging.store.incidents import Incident
 class TeamRig(MemberNetwork):
     """Both coordinators know that Hasty is alpha and bravo. Their logs are exchanged only on request."""
 
-    def __init__(self, night_clock_error_s=0):
-        super().__init__(6, overrides={index: {"role": Role.COORDINATOR} for index in range(2)})
+    def __init__(self, night_clock_error_s=0, roster_team=""):
+        overrides = 2 * [{"role": Role.COORDINATOR}] + 4 * [{"team": roster_team}]
+        super().__init__(6, overrides=dict(enumerate(overrides)))
         self.day, self.night, self.alpha, self.bravo, self.charlie, self.delta = self.endpoints
         self.night.clock_error_s = night_clock_error_s
         self.save_team(self.day, "Hasty", [self.alpha, self.bravo], "Sweep")
@@ -123,6 +129,22 @@ def test_timeline_names_the_team_and_the_members_of_each_release():
         "Left the team Dogs (member-4, member-5)",
         "Left the team Hasty (member-2, member-3)",
     ]
+
+
+def test_timeline_does_not_name_a_disbanded_team_for_a_departure_from_a_roster_team():
+    rig = TeamRig(roster_team="Ridge")
+    rig.disband_team(rig.day)
+    rig.save_team(rig.day, "Ridge", [rig.charlie, rig.delta])
+    assert list_timeline_texts(rig, "left") == ["Left the team Hasty (member-2, member-3)", "Left the team"]
+
+
+def test_timeline_names_the_team_of_a_release_that_is_repeated_after_a_failure():
+    rig = TeamRig()
+    rig.alpha.is_online = False
+    rig.disband_team(rig.day)
+    rig.advance_time(TEAM_EXPIRY_S)
+    rig.disband_team(rig.day)
+    assert list_timeline_texts(rig, "left")[1:] == ["Left the team Hasty (member-2)"]
 
 
 def test_timeline_search_treats_the_separators_of_a_call_sign_alike():

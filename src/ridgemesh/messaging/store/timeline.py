@@ -88,13 +88,17 @@ class TimelineRow(NamedTuple):
 
 
 def find_previous_team(database: Connection, message_id: bytes) -> str | None:
-    """Return the team from which the sent notice `message_id` releases its recipient."""
+    """Return the team of the day from which the sent notice `message_id` releases its recipient.
+
+    A release repeats an earlier one only if that has failed. Otherwise its recipient leaves a roster team.
+    """
     query = (
         "SELECT earlier.team FROM outbox AS sent, outbox AS earlier WHERE sent.message_id = ?"
-        " AND earlier.notice_kind = 'team' AND +earlier.recipient = sent.recipient AND earlier.team != ''"
+        " AND earlier.notice_kind = 'team' AND +earlier.recipient = sent.recipient"
+        " AND (earlier.team != '' OR earlier.status != 'failed')"
         " AND earlier.notice_id < sent.notice_id ORDER BY earlier.notice_id DESC LIMIT 1"
     )
-    return next((team for (team,) in database.execute(query, (message_id,))), None)
+    return next((team or None for (team,) in database.execute(query, (message_id,))), None)
 
 
 def generate_timeline_rows(
