@@ -5,6 +5,7 @@ import socket
 import struct
 import time
 from contextlib import suppress
+from datetime import datetime
 from email.utils import formatdate
 from itertools import product
 from pathlib import Path
@@ -421,3 +422,49 @@ def test_caltopo_gets_no_older_fix_after_a_takeover(monkeypatch, delay_s, last_r
     simulation.advance_time(delay_s)
     assert time.time() - first_fix_s < CALTOPO_FIX_AGE_MAX_S
     assert list_reported_latitudes(standby_feed, True) == expected_latitudes
+
+
+@pytest.mark.parametrize(
+    ("clock_error_s", "sender_error_s", "delay_s", "expected_count"),
+    [(-3600, 0, 1200, 0), (-3600, 0, 10, 1), (0, 3600, 10, 1), (-3600, -3600, 10, 1)],
+    ids=["old_fix", "fresh_fix", "fast_sender", "both_slow"],
+)
+def test_coordinator_whose_clock_is_behind_the_sender_s_reports_only_a_fresh_fix_to_caltopo(
+    monkeypatch, clock_error_s, sender_error_s, delay_s, expected_count
+):
+    network = MemberNetwork()
+    base, member = network.endpoints
+    base.clock_error_s, member.clock_error_s = clock_error_s, sender_error_s + 10 - delay_s
+    monkeypatch.setattr(time, "time", base.get_utc_s)
+    monkeypatch.setattr("ridgemesh.daemon.feeds.caltopo_feed.POLL_INTERVAL_S", 0)
+    response = Mock(status=200, getheader=lambda *_: formatdate(network.get_utc_s(), usegmt=True))
+    connection = Mock(getresponse=Mock(return_value=response))
+    monkeypatch.setattr("ridgemesh.daemon.feeds.caltopo_feed.HTTPConnection", Mock(return_value=connection))
+    member.send_message(base, Location(46.5, 7.8))
+    network.advance_time(10)
+    arbiter = create_arbiter(Mock(side_effect=[True, ConnectionResetError]))
+    feed = CalTopoFeed("http://127.0.0.1:1", "KEY", base.messenger, arbiter)
+    with suppress(ConnectionResetError):
+        asyncio.run(feed._report_positions())
+    assert feed.get_status()["sent_count"] == expected_count
+
+
+WRONG_CLOCK_XFAIL = pytest.mark.xfail(strict=True, raises=AssertionError, reason="the feed trusts its clock")
+
+
+@pytest.mark.parametrize(
+    "clock_error_s", [0, *(pytest.param(value, marks=WRONG_CLOCK_XFAIL) for value in (-3600, 3600))]
+)
+def test_tak_feed_with_a_wrong_clock_sends_a_current_position_or_gives_up_its_lease(
+    monkeypatch, clock_error_s
+):
+    network, arbiter = MemberNetwork(), FeedArbiter()
+    base, member = network.endpoints
+    base.clock_error_s = clock_error_s
+    monkeypatch.setattr(time, "time", base.get_utc_s)
+    member.send_message(base, Location(46.5, 7.8))
+    network.advance_time(10)
+    events = list_events(base.messenger, arbiter)
+    stale_times_s = [datetime.fromisoformat(event.get("stale")).timestamp() for event in events]
+    _, is_working = arbiter.acquire_feed.call_args.args
+    assert max(stale_times_s, default=0) > network.get_utc_s() or not is_working

@@ -95,13 +95,13 @@ class CalTopoFeed:
                 self._reported_positions[member.address] = position
 
     async def _synchronize_clock(self) -> None:
-        """Ask for the server's time if a fix looks old on arrival, because this node's clock may be fast."""
+        """Ask for the server's time if a fix looks old on arrival or is postdated."""
         now_s = self._context.clock.get_steady_s()
         positions = {position for _, position in self._positions.read_positions().values()}
         self._unverified_positions = {
             position
             for position in positions - ((self._known_positions or set()) - self._unverified_positions)
-            if self._find_sender_time_s(position) is not None and not self._is_fresh(position)
+            if self._is_clock_in_doubt(position)
         }
         if now_s < self._clock_request_due_s or not self._unverified_positions:
             return
@@ -114,6 +114,12 @@ class CalTopoFeed:
             self._is_last_fix_old = False
         self._clock_request_due_s, self._unverified_positions = now_s + _CLOCK_REQUEST_INTERVAL_S, set()
 
+    def _is_clock_in_doubt(self, position: Position) -> bool:
+        if (time_s := self._find_sender_time_s(position)) is None:
+            return False
+        is_postdated = time_s > position.fixed_at_s + _CLOCK_TOLERANCE_S
+        return not self._is_fresh(position) or (is_postdated and self._server_offset_s == math.inf)
+
     def _find_sender_time_s(self, position: Position) -> float | None:
         """Return the time of `position` by its sender's clock, or None if it is too old by any clock."""
         times_s = find_newest_fix_times_s(self._context.store, position.address)
@@ -122,11 +128,19 @@ class CalTopoFeed:
 
     def _is_fresh(self, position: Position) -> bool:
         if time.time() - position.fixed_at_s <= CALTOPO_FIX_AGE_MAX_S:
-            return True
+            return not self._is_age_hidden(position)
         if self._server_offset_s == math.inf or (time_s := self._find_sender_time_s(position)) is None:
             return False
         age_s = self._context.clock.get_steady_s() + self._server_offset_s - time_s
         return -_CLOCK_TOLERANCE_S <= age_s <= CALTOPO_FIX_AGE_MAX_S
+
+    def _is_age_hidden(self, position: Position) -> bool:
+        """Return whether `position` is old, but has its time of arrival because this node's clock is slow."""
+        server_time_s = self._context.clock.get_steady_s() + self._server_offset_s
+        if not time.time() + _CLOCK_TOLERANCE_S < server_time_s < math.inf:
+            return False
+        time_s = self._find_sender_time_s(position) or 0.0
+        return position.fixed_at_s + _CLOCK_TOLERANCE_S < time_s < server_time_s - CALTOPO_FIX_AGE_MAX_S
 
     def _rank_entry(self, entry: tuple[Member, Position]) -> tuple[int, float]:
         member, position = entry
