@@ -468,3 +468,27 @@ def test_tak_feed_with_a_wrong_clock_sends_a_current_position_or_gives_up_its_le
     stale_times_s = [datetime.fromisoformat(event.get("stale")).timestamp() for event in events]
     _, is_working = arbiter.acquire_feed.call_args.args
     assert max(stale_times_s, default=0) > network.get_utc_s() or not is_working
+
+
+@pytest.mark.parametrize(
+    "is_private",
+    [
+        False,
+        pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="no lease")),
+    ],
+)
+def test_tak_alert_follows_a_report_to_the_standby_coordinator(monkeypatch, is_private):
+    simulation = create_command_district()
+    (base, spare), handheld = simulation.coordinators, simulation.handhelds[0]
+    monkeypatch.setattr(time, "time", base.host.get_utc_s)
+    submit_message(handheld, COMMAND_RECIPIENT, Location(46.5, 7.8))
+    raise_alert(simulation, handheld)
+    submit_message(handheld, spare.address if is_private else COMMAND_RECIPIENT, Location(46.6, 7.8))
+    simulation.advance_time(30)
+    events = []
+    for node in spare, base:
+        arbiter = FeedArbiter(node.node.replica, lambda node=node: node.host.now_s)
+        events += list_events(node.node.messenger, arbiter, node is base)
+        simulation.advance_time(1)
+    alerts = (event for event in events if event.get("type") == "b-a-o-tbl")
+    assert {float(alert.find("point").get("lat")) for alert in alerts} == {46.6}
