@@ -14,7 +14,11 @@ from ridgemesh.crypto.roster import Member
 from ridgemesh.daemon.feeds.sources import POLL_INTERVAL_S, FeedArbiter, MemberPositions
 from ridgemesh.daemon.reconnect import CONNECT_TIMEOUT_S, Reconnector
 from ridgemesh.messaging.messenger import Messenger
-from ridgemesh.messaging.store.positions import Position, find_newest_fix_times_s
+from ridgemesh.messaging.store.positions import (
+    Position,
+    find_newest_fix_times_s,
+    list_shared_position_senders,
+)
 
 CALTOPO_FIX_AGE_MAX_S = 180
 
@@ -34,6 +38,7 @@ class CalTopoFeed:
         self._is_log_forwarded = False
         self._base_url = urlsplit(base_url)
         self._path = f"{self._base_url.path}/api/v1/position/report/{quote(connect_key, safe='')}"
+        self._server_name = self._base_url.netloc + self._path
         self._positions = MemberPositions(messenger.context)
         self._connection = Reconnector(f"CalTopo feed {base_url}")
         self._reported_positions: dict[bytes, Position] = {}
@@ -58,11 +63,11 @@ class CalTopoFeed:
 
     async def _report_positions(self) -> None:
         while True:
-            server_name = self._base_url.netloc + self._path
             # A request can take seconds, so the store is read again after each.
             await self._synchronize_clock()
             self._read_positions()
-            may_forward = self._arbiter.acquire_feed(server_name, not self.get_status()["error"])
+            self._skip_obsolete_positions()
+            may_forward = self._arbiter.acquire_feed(self._server_name, not self.get_status()["error"])
             # A delayed fix makes every feed withdraw, which is no reason for a standby feed to start.
             self._is_log_forwarded = may_forward and (self._is_log_forwarded or not self._is_last_fix_old)
             due_entries = [
@@ -83,14 +88,20 @@ class CalTopoFeed:
             self._is_last_fix_old = not any(map(self._is_fresh, positions))
         self._known_positions = positions
 
+    def _skip_obsolete_positions(self) -> None:
+        """A peer's announcement of a newer fix can expire while the older fix is still fresh."""
+        for member, position in self._positions.read_positions().values():
+            if self._arbiter.is_fix_obsolete(self._server_name, position):
+                self._reported_positions[member.address] = position
+
     async def _synchronize_clock(self) -> None:
-        """Ask for the server's time if a fix looks old on arrival, because this node's clock may be fast."""
+        """Ask for the server's time if a fix looks old on arrival or is postdated."""
         now_s = self._context.clock.get_steady_s()
         positions = {position for _, position in self._positions.read_positions().values()}
         self._unverified_positions = {
             position
             for position in positions - ((self._known_positions or set()) - self._unverified_positions)
-            if self._find_sender_time_s(position) is not None and not self._is_fresh(position)
+            if self._is_clock_in_doubt(position)
         }
         if now_s < self._clock_request_due_s or not self._unverified_positions:
             return
@@ -103,6 +114,12 @@ class CalTopoFeed:
             self._is_last_fix_old = False
         self._clock_request_due_s, self._unverified_positions = now_s + _CLOCK_REQUEST_INTERVAL_S, set()
 
+    def _is_clock_in_doubt(self, position: Position) -> bool:
+        if (time_s := self._find_sender_time_s(position)) is None:
+            return False
+        is_postdated = time_s > position.fixed_at_s + _CLOCK_TOLERANCE_S
+        return not self._is_fresh(position) or (is_postdated and self._server_offset_s == math.inf)
+
     def _find_sender_time_s(self, position: Position) -> float | None:
         """Return the time of `position` by its sender's clock, or None if it is too old by any clock."""
         times_s = find_newest_fix_times_s(self._context.store, position.address)
@@ -111,11 +128,19 @@ class CalTopoFeed:
 
     def _is_fresh(self, position: Position) -> bool:
         if time.time() - position.fixed_at_s <= CALTOPO_FIX_AGE_MAX_S:
-            return True
+            return not self._is_age_hidden(position)
         if self._server_offset_s == math.inf or (time_s := self._find_sender_time_s(position)) is None:
             return False
         age_s = self._context.clock.get_steady_s() + self._server_offset_s - time_s
         return -_CLOCK_TOLERANCE_S <= age_s <= CALTOPO_FIX_AGE_MAX_S
+
+    def _is_age_hidden(self, position: Position) -> bool:
+        """Return whether `position` is old, but has its time of arrival because this node's clock is slow."""
+        server_time_s = self._context.clock.get_steady_s() + self._server_offset_s
+        if not time.time() + _CLOCK_TOLERANCE_S < server_time_s < math.inf:
+            return False
+        time_s = self._find_sender_time_s(position) or 0.0
+        return position.fixed_at_s + _CLOCK_TOLERANCE_S < time_s < server_time_s - CALTOPO_FIX_AGE_MAX_S
 
     def _rank_entry(self, entry: tuple[Member, Position]) -> tuple[int, float]:
         member, position = entry
@@ -126,6 +151,7 @@ class CalTopoFeed:
         query = urlencode(
             {"id": member.call_sign, "lat": f"{location.lat:.5f}", "lng": f"{location.lon:.5f}"}
         )
+        is_shared = member.address in list_shared_position_senders(self._context.store)
         status = await asyncio.to_thread(self._send_request, query)
         if status < HTTPStatus.INTERNAL_SERVER_ERROR and status != HTTPStatus.TOO_MANY_REQUESTS:
             self._reported_positions[member.address] = position  # Repeating it would give the same result.
@@ -133,6 +159,8 @@ class CalTopoFeed:
             self._failure_counts[member.address] += 1
             raise OSError(f"HTTP status {status}")
         del self._failure_counts[member.address]
+        if not is_shared:  # The peers have only an older fix.
+            self._arbiter.announce_fix(self._server_name, position)
         self._connection.mark_connected()
         self._sent_count += 1
 
