@@ -56,10 +56,15 @@ def test_messages_survive_hub_restart_failover_and_failback(tmp_path):
         handheld = stack.enter_context(run_node(tmp_path / "handheld", "Team 1", urls[1]))
         wait_until(base.is_running)
 
+        def get_ready_hub_index():
+            # A failback that is interrupted before the hub confirms it doubles the time to the next one.
+            uplink = gateway.get_status()["uplink"]
+            return uplink["hub_index"] if uplink["state"] == "ready" else None
+
         def assert_contact(text, expected_hub_index):
             assert_text_is_delivered(handheld, base, text)
             assert_text_is_delivered(base, handheld, text)
-            wait_until(lambda: gateway.get_status()["uplink"]["hub_index"] == expected_hub_index)
+            wait_until(lambda: get_ready_hub_index() == expected_hub_index)
 
         assert_contact("before the faults", 0)
         kill_process(first_hub)
