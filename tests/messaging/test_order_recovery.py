@@ -116,6 +116,47 @@ def test_repeated_broadcast_stays_older_than_its_countermand(network, recipient)
     ]
 
 
+def broadcast_countermand(network, recipient):
+    """Return the countermand of an order that its author lacks and that came from a fast clock."""
+    base, post = network.endpoints[2:]
+    base.clock_error_s = 300
+    for endpoint in post, recipient:
+        object.__setattr__(endpoint.messenger.context, "group_keys", GROUP_KEYS)
+    base.send_message(recipient, "Enter")
+    network.advance_time(6)
+    with patch("ridgemesh.messaging.delivery.broadcasts.HANDHELD_COUNT_MIN", 1):
+        group = GroupService(post.messenger).send_group_message(None, "Do NOT enter", network.now_s)
+    (broadcast,) = (packet for packet in network.list_packets(post) if packet.kind is PacketKind.GROUP)
+    recipient.receive_packet(broadcast, network.now_s)
+    return group.message.content
+
+
+def test_broadcast_countermand_is_newest_although_its_reply_is_held(network, recipient):
+    countermand = broadcast_countermand(network, recipient)
+    network.advance_time(300)
+    assert list_texts(recipient, COMMAND_RECIPIENT) == [("Enter", False), (countermand, False)]
+
+
+def test_order_that_arrives_while_a_broadcast_s_reply_is_held_stays_newest(network, recipient):
+    base, post = network.endpoints[2:]
+    countermand = broadcast_countermand(network, recipient)
+    network.advance_time(1)
+    base.send_message(recipient, "Return")
+    network.advance_time(300)
+    assert list_texts(recipient, COMMAND_RECIPIENT)[-1] == ("Return", False)
+    (copy,) = (m for m in post.store.list_outbox() if m.recipient == recipient.identity.address)
+    assert copy.content == countermand and copy.proof
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an order status reports only the newest key")
+def test_broadcast_countermand_is_listed_between_two_orders_of_a_fast_clock(network, recipient):
+    countermand = broadcast_countermand(network, recipient)
+    network.advance_time(1)
+    network.endpoints[2].send_message(recipient, "Return")
+    network.advance_time(300)
+    assert [text for text, _ in list_texts(recipient, COMMAND_RECIPIENT)] == ["Enter", countermand, "Return"]
+
+
 @pytest.mark.slow
 @pytest.mark.parametrize("seed", range(6))
 def test_backlog_of_a_sender_with_a_new_database_and_a_slow_clock_is_newest(network, sender, seed):

@@ -100,6 +100,7 @@ def _compute_window_s(handheld_count: int, is_from_radio: bool, expiry_s: float)
 class _HeldProof(NamedTuple):
     due_s: float
     packet: Packet
+    order_request: tuple[Member, bytes] | None = None  # The sender and message id, for an order status.
 
 
 @dataclass(slots=True)
@@ -236,7 +237,8 @@ class Broadcaster:
             if status := create_order_status(context, message_id, key_ages):
                 packet = create_record_packet(context, sender, status, False)
             if not (status and key_ages.find_author_to_query(message_id)):  # The repair starts that query.
-                self._held_proofs.append(_HeldProof(now_s + _compute_delay_s(message_id, window_s), packet))
+                due_s = now_s + _compute_delay_s(message_id, window_s)
+                self._held_proofs.append(_HeldProof(due_s, packet, (sender, message_id) if status else None))
                 self._update_timer()
         self._accepted_payload = payload
         self._handle_notice(notice, now_s)
@@ -293,10 +295,22 @@ class Broadcaster:
         for broadcast, repetition in list(self._repetitions.items()):
             if repetition.due_s <= now_s:
                 self._repeat_broadcast(broadcast, repetition, now_s)
-        due_proofs = [proof.packet for proof in self._held_proofs if proof.due_s <= now_s]
+        due_proofs = [self._refresh_packet(proof) for proof in self._held_proofs if proof.due_s <= now_s]
         self._held_proofs = [proof for proof in self._held_proofs if proof.due_s > now_s]
         self._update_timer()
         return due_proofs
+
+    def _refresh_packet(self, proof: _HeldProof) -> Packet:
+        """Return the packet of `proof`. The ages in an order status must include the time that it was held.
+
+        If a newer key has arrived meanwhile, the original status still requests the sender's final keys.
+        """
+        if proof.order_request is not None:
+            context, (sender, message_id) = self._context, proof.order_request
+            with suppress(StorageError):
+                if status := create_order_status(context, message_id, KeyAges(context)):
+                    return create_record_packet(context, sender, status, False)
+        return proof.packet
 
     def _update_timer(self) -> None:
         due_times_s = [proof.due_s for proof in self._held_proofs]
