@@ -1,13 +1,17 @@
+import asyncio
 import re
 import shutil
 import signal
 import subprocess
 import sys
 from pathlib import Path
+from types import SimpleNamespace
 
+import click
 import pytest
 from support.processes import TIMEOUT_S, run_command, start_command
 
+from ridgemesh.cli import demo as demo_command
 from ridgemesh.testbed.cluster.demo import DEMO_STAGES
 
 pytestmark = pytest.mark.slow
@@ -57,3 +61,18 @@ def test_kept_demo_accepts_commands_until_interrupted():
         demo.send_signal(signal.SIGINT)
         assert demo.wait(TIMEOUT_S) == 0
     assert not directory.exists()
+
+
+@pytest.mark.parametrize("submitted_at_s", [0, 40])
+def test_demo_gives_up_on_a_proof_after_the_time_that_it_states(monkeypatch, submitted_at_s):
+    scheduler = SimpleNamespace(now_s=submitted_at_s)
+
+    async def call_api(name, request):
+        scheduler.now_s += 1
+        return {"message_id": "aa", "proof": None, "pending_reason": "awaiting_proof"}
+
+    monkeypatch.setattr(demo_command, "POLL_INTERVAL_S", 0)
+    cluster = SimpleNamespace(scheduler=scheduler, call_api=call_api)
+    with pytest.raises(click.ClickException, match="no proof in 110 s"):
+        asyncio.run(demo_command._exchange_message(cluster, "bravo", {"to": "alpha", "text": "Copy"}))
+    assert scheduler.now_s - submitted_at_s == 111

@@ -26,12 +26,13 @@ async def _exchange_message(cluster: "Cluster", sender: str, request: SendReques
     recipient = request["to"]
     if "location" in request:
         request = request | {"fix_time_s": time.time()}
+    deadline_s = cluster.scheduler.now_s + PROOF_TIMEOUT_S
     message = await cluster.call_api(sender, lambda client: client.send_message(request))
     message_id = message["message_id"]
     while (proof := message["proof"]) is None:
         await asyncio.sleep(POLL_INTERVAL_S)
         message = await cluster.call_api(sender, lambda client: client.get_outbox_message(message_id))
-        if cluster.scheduler.now_s > PROOF_TIMEOUT_S and message["proof"] is None:
+        if cluster.scheduler.now_s > deadline_s and message["proof"] is None:
             raise click.ClickException(
                 f"{sender} -> {recipient}: no proof in {PROOF_TIMEOUT_S} s: {message['pending_reason']}"
             )
