@@ -1,8 +1,9 @@
 """Position reports from gpsd."""
 
+import asyncio
 import json
 import time
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import pytest
 from support.processes import provision_member, wait_until
@@ -128,3 +129,39 @@ def test_fix_that_waited_in_the_socket_keeps_its_age(monkeypatch):
         tracker._handle_fix(Fix(Location(46.5, 7.25), fix_time_s), now_s)
         ages_s.append(tracker.get_status()["fix_age_s"])
     assert ages_s == [0, 89, 88, 0]
+
+
+@pytest.mark.parametrize("fields", [{}, {"time": None}], ids=["first", "undated"])
+@pytest.mark.parametrize(("is_paused", "expected_age_s"), [(True, 120), (False, 0)])
+def test_fix_without_a_measurable_delay_is_as_old_as_the_pause(
+    monkeypatch, fields, is_paused, expected_age_s
+):
+    requests, now_s = [], 0
+    tracker = PositionTracker(TcpAddress("127.0.0.1", 1), "base", 600, requests.append, lambda: 0, 1800)
+    monkeypatch.setattr("ridgemesh.daemon.devices.gpsd.get_uptime_s", lambda: now_s)
+    monkeypatch.setattr("ridgemesh.daemon.devices.gpsd._PAUSE_CHECK_INTERVAL_S", 0)
+
+    async def read_fixes():
+        reader = asyncio.StreamReader()
+        monkeypatch.setattr(
+            "ridgemesh.daemon.devices.gpsd.open_tcp_streams", AsyncMock(return_value=(reader, Mock()))
+        )
+
+        async def advance_time(*steps_s, report=b""):
+            nonlocal now_s
+            for step_s in steps_s:
+                for _ in range(10):
+                    await asyncio.sleep(0)
+                now_s += step_s
+            reader.feed_data(report)
+            for _ in range(10):
+                await asyncio.sleep(0)
+
+        task = asyncio.create_task(tracker.maintain_connection())
+        await advance_time(*([120] if is_paused else [1] * 120), report=encode_report(**fields))
+        assert (tracker.get_status()["fix_age_s"], len(requests)) == (expected_age_s, int(not is_paused))
+        await advance_time(*[1] * 5, report=encode_report(**{"time": "2020-09-13T12:26:45Z"} | fields))
+        assert (tracker.get_status()["fix_age_s"], len(requests)) == (0, 1)
+        task.cancel()
+
+    asyncio.run(read_fixes())

@@ -1,5 +1,6 @@
 """Position fixes from gpsd, reported to one recipient at an interval."""
 
+import asyncio
 import json
 import logging
 import math
@@ -13,6 +14,7 @@ from typing import NamedTuple
 from ridgemesh.core.errors import InputError, StorageError
 from ridgemesh.daemon.host import get_uptime_s
 from ridgemesh.daemon.reconnect import Reconnector, open_tcp_streams
+from ridgemesh.daemon.tasks import wait_for_first
 from ridgemesh.messaging.model import Location
 from ridgemesh.node.config import TcpAddress
 
@@ -21,6 +23,8 @@ LINE_BYTES_MAX = 65_536
 _WATCH_COMMAND = b'?WATCH={"enable":true,"json":true};\n'
 _STORAGE_RETRY_S = 10.0
 _FIX_DELAY_S_MAX = 3.0
+_PAUSE_CHECK_INTERVAL_S = 1.0
+_PAUSE_MIN_S = 10.0
 _MODE_2D = 2
 _MODE_3D = 3
 _IDLE_LEVEL = 1.0
@@ -79,11 +83,13 @@ class PositionTracker:
         self._send_message = send_message
         self._connection = Reconnector(f"gpsd {address}")
         self._fix_received_s = self._read_at_s = self._reported_s = self._report_due_s = -math.inf
+        self._running_at_s = math.inf  # The last time at which this process is known to have run.
+        self._paused_at_s = self._resumed_at_s = -math.inf
         self._report_count = 0
         self._report_error: str | None = None
 
     async def maintain_connection(self) -> None:
-        await self._connection.run_forever(self._serve_connection)
+        await wait_for_first([self._connection.run_forever(self._serve_connection), self._monitor_pauses()])
 
     def get_fix(self) -> Fix | None:
         """Return `fix` with the system time of its reception, so that its age needs no correct clock."""
@@ -97,6 +103,16 @@ class PositionTracker:
             "report_error": self._report_error,
         }
 
+    async def _monitor_pauses(self) -> None:
+        while True:
+            self._detect_pause(get_uptime_s())
+            await asyncio.sleep(_PAUSE_CHECK_INTERVAL_S)
+
+    def _detect_pause(self, now_s: float) -> None:
+        if now_s - self._running_at_s > _PAUSE_MIN_S:
+            self._paused_at_s, self._resumed_at_s = self._running_at_s, now_s
+        self._running_at_s = now_s
+
     async def _serve_connection(self) -> None:
         reader, writer = await open_tcp_streams(self._address, LINE_BYTES_MAX)
         with closing(writer):
@@ -108,7 +124,9 @@ class PositionTracker:
                 except ValueError as error:
                     raise OSError(f"a report exceeds {LINE_BYTES_MAX} bytes") from error
                 if fix is not None:
-                    self._handle_fix(fix, get_uptime_s())
+                    now_s = get_uptime_s()
+                    self._detect_pause(now_s)
+                    self._handle_fix(fix, now_s)
 
     def _handle_fix(self, fix: Fix, now_s: float) -> None:
         previous_fix, self.fix = self.fix, fix
@@ -117,7 +135,10 @@ class PositionTracker:
         interval_s = fix.time_s - previous_fix.time_s if previous_fix else 0
         # Reports that waited in the socket, as during a pause, arrive late and then all at once.
         is_live = interval_s / 2 <= now_s - self._read_at_s <= interval_s + _FIX_DELAY_S_MAX
-        if is_live or interval_s <= 0 or isinstance(fix, UndatedFix):
+        if interval_s <= 0 or isinstance(fix, UndatedFix):  # No interval shows how long it has waited.
+            is_backlog = now_s - self._resumed_at_s <= _FIX_DELAY_S_MAX
+            self._fix_received_s = self._paused_at_s if is_backlog else now_s
+        elif is_live:
             self._fix_received_s = now_s
         else:
             self._fix_received_s = min(now_s, self._fix_received_s + interval_s)
