@@ -250,6 +250,23 @@ def test_dismissed_outage_warning_returns_at_the_next_outage(district, open_cons
     expect(warning).to_be_visible()
 
 
+def test_dismissed_outage_warning_returns_in_a_new_page(start_node, open_console):
+    """A closed page cannot see the end of an outage, so the present one may be another."""
+    _, client = start_node("Base")
+    status = client.get_status()
+    status["daemon"]["is_hub_connected"], status["incident_log"]["state"] = True, "alone"
+    page = open_console(client)
+    page.context.route("**/api/v1/status", lambda route: route.fulfill(json=status))
+    click_button(page.locator(".banner", has_text="No other coordinator answers"), "Dismiss")
+    page.reload()
+    expect(page.get_by_role("link", name="Not delivered")).to_be_visible()
+    expect(page.locator("#warnings")).to_be_empty()
+    page.close()
+    page = page.context.new_page()
+    page.goto(client.list_console_urls()[0])
+    expect(page.locator("#warnings")).to_contain_text("No other coordinator answers")
+
+
 def test_filtered_download_names_its_search(start_node, open_console):
     _, client = start_node("Base")
     client.open_incident("Lost hiker")

@@ -6,6 +6,9 @@ import { createNetworkWarning } from "./network.js";
 
 const getOutageOccurrence = (daemon) => `alone:${daemon.process_id}`;
 
+/** A closed page cannot see the end of an outage, so that dismissal lasts only as long as its tab. */
+const getStorage = (occurrence) => (occurrence?.startsWith("alone:") ? sessionStorage : localStorage);
+
 /** A warning with an `occurrence` can be dismissed until that value changes. */
 function listWarnings({ membership, messages, radio, daemon, incident_log: log }) {
   const logState = daemon.is_hub_connected && log?.state; // Otherwise the header says "No hub".
@@ -40,12 +43,12 @@ function listWarnings({ membership, messages, radio, daemon, incident_log: log }
       text: "Messages from outsiders were refused to save disk space. Members' messages have a reserve.",
       occurrence: `quota:${daemon.process_id}`,
     },
-  ].filter((warning) => warning && !localStorage.getItem(`dismissed:${warning.occurrence}`));
+  ].filter((warning) => warning && !getStorage(warning.occurrence).getItem(`dismissed:${warning.occurrence}`));
 }
 
 function createWarningBanner({ text, occurrence, tone = occurrence ? "warning" : "danger" }) {
   const dismissWarning = () => {
-    localStorage.setItem(`dismissed:${occurrence}`, "true");
+    getStorage(occurrence).setItem(`dismissed:${occurrence}`, "true");
     requestRefresh();
   };
   return createElement(
@@ -58,7 +61,7 @@ function createWarningBanner({ text, occurrence, tone = occurrence ? "warning" :
 
 export function renderWarnings(status) {
   if (status.incident_log?.state === "current")
-    localStorage.removeItem(`dismissed:${getOutageOccurrence(status.daemon)}`);
+    sessionStorage.removeItem(`dismissed:${getOutageOccurrence(status.daemon)}`);
   const container = document.querySelector("#warnings");
   renderList(container, listWarnings(status), createWarningBanner, (warning) => warning.occurrence);
 }
