@@ -1,4 +1,4 @@
-"""An SOS while a handheld's roster is outdated. Each expected failure has a control that passes."""
+"""An SOS while a handheld's roster is outdated. The expected failure has a control that passes."""
 
 from copy import copy
 from dataclasses import replace
@@ -12,13 +12,11 @@ from ridgemesh.crypto.identity import generate_identity
 from ridgemesh.crypto.roster import Role, create_member
 from ridgemesh.crypto.roster_changes import KEY_REPLACEMENT, encode_addition, encode_revocation
 from ridgemesh.incident.sos import SosService
+from ridgemesh.messaging.model import COMMAND_RECIPIENT
 from ridgemesh.testbed.sim.authority import publish_changes, publish_roster, sign_changes
 
 ADDITIONS_ARE_ORDERED = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="a handheld applies additions only in their order"
-)
-REQUEST_IS_NOT_URGENT = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="an SOS does not expedite the request for a new command key"
 )
 
 
@@ -52,9 +50,8 @@ def test_sos_beside_a_gateway_that_was_added_while_the_handheld_was_off(earlier_
     assert count_alerts(base) == 1
 
 
-@pytest.mark.slow
-@pytest.mark.parametrize("revocation_count", [3, pytest.param(4, marks=REQUEST_IS_NOT_URGENT)])
-def test_sos_after_separate_revocations_of_coordinators(monkeypatch, revocation_count):
+def publish_separate_revocations(monkeypatch, revocation_count):
+    """Return a district whose first coordinator has just published `revocation_count` command keys."""
     # Requests are spread as in a large district.
     monkeypatch.setattr("ridgemesh.node.updates.radio_distributor._WINDOW_PER_MEMBER_S", 1000)
     simulation = create_district(links=None, gateway_count=3, handheld_count=3, coordinator_count=5)
@@ -66,8 +63,36 @@ def test_sos_after_separate_revocations_of_coordinators(monkeypatch, revocation_
         revocation = encode_revocation(coordinator.host.membership.short_address)
         sign_changes(simulation.district, roster, revocation, KEY_REPLACEMENT)
     publish_roster(simulation.district, base.host, roster)
+    return simulation
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("revocation_count", [3, 4])
+def test_sos_after_separate_revocations_of_coordinators(monkeypatch, revocation_count):
+    simulation = publish_separate_revocations(monkeypatch, revocation_count)
     simulation.advance_time(15)
     for handheld in simulation.handhelds:
         send_sos(handheld)
     simulation.advance_time(60)
-    assert count_alerts(base) == 3
+    assert count_alerts(simulation.coordinators[0]) == 3
+
+
+def test_sos_that_is_rejected_before_the_first_advertisement_expedites_the_update(monkeypatch):
+    simulation = publish_separate_revocations(monkeypatch, 4)
+    for handheld in simulation.handhelds:
+        send_sos(handheld)
+    simulation.advance_time(75)
+    assert count_alerts(simulation.coordinators[0]) == 3
+
+
+@pytest.mark.parametrize("is_emergency", [False, True])
+def test_only_a_rejected_emergency_expedites_the_update(monkeypatch, is_emergency):
+    """The position reports of a whole district are rejected too, and its requests must stay spread."""
+    simulation = publish_separate_revocations(monkeypatch, 4)
+    base, handheld = simulation.coordinators[0], simulation.handhelds[0]
+    simulation.advance_time(15)
+    send_message = handheld.node.messenger.send_message
+    call_node(handheld, send_message, COMMAND_RECIPIENT, "Segment 3 clear", is_emergency=is_emergency)
+    simulation.advance_time(75)
+    assert base.node.messenger.get_status(0)["rejected_packets"] > 0
+    assert (handheld.host.membership.roster.get_command_key().generation > 0) == is_emergency

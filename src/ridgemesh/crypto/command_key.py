@@ -16,7 +16,7 @@ from ridgemesh.crypto.identity import KEY_BYTES, Identity, exchange_keys
 from ridgemesh.crypto.key_chain import KEY_EPOCH_MAX
 
 GRANTS_PER_RECORD = 7  # The most that fit in one roster update.
-ACCEPTED_GENERATION_COUNT = 4  # A sender that has missed more replacements has no accepted district key.
+ACCEPTED_GENERATION_COUNT = 4  # An older sender gets a rejection, and must fetch the roster.
 
 _SEED_BYTES = 16  # The security level of X25519.
 _HEADER = struct.Struct(f">H{KEY_BYTES}s")

@@ -9,9 +9,10 @@ from ridgemesh.core.errors import InputError, MalformedPacketError, StorageError
 from ridgemesh.core.payloads import Payload
 from ridgemesh.core.radio_packet import Packet, PacketKind
 from ridgemesh.core.sizes import ADDRESS_BYTES
-from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES, Member
+from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES, Member, Role
 from ridgemesh.messaging.clock import CHECKPOINT_INTERVAL_S, CLOCK_STEP_MIN_S
 from ridgemesh.messaging.context import MessagingContext
+from ridgemesh.messaging.delivery.abbreviations import REJECTION
 from ridgemesh.messaging.delivery.broadcasts import Broadcaster
 from ridgemesh.messaging.delivery.command_keys import MISSING_KEY_WARNING
 from ridgemesh.messaging.delivery.fanout import NoticeFanout
@@ -80,6 +81,8 @@ class Messenger:
         self._damage_counts = {
             name: self.store.get_counter(name) for name in (RECOVERY_COUNTER, LOST_MESSAGE_COUNTER)
         }
+        # The rejections by coordinators that arrived while an emergency to `command` was pending.
+        self.emergency_rejection_count = 0
         self._rejected_count = 0
         self._refused_count = 0
         self._storage_error_count = 0
@@ -319,6 +322,8 @@ class Messenger:
         elif isinstance(record, FragmentStatusRecord):
             if record.id_prefix.startswith(PRESENCE_PREFIX):
                 self._outbox.end_backoff(sender.address, now_s)
+            if record == REJECTION and sender.role is Role.COORDINATOR:
+                self.emergency_rejection_count += self._outbox.has_pending_emergency(COMMAND_RECIPIENT)
             self._members.receive_fragment_status(sender, record, now_s)
             self._handle_fragment_status(sender, record, now_s)
         elif isinstance(record, OrderStatusRecord):

@@ -14,7 +14,9 @@ from ridgemesh.core.payloads import (
     parse_payload,
 )
 from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
+from ridgemesh.crypto.command_key import CommandKeyRecord
 from ridgemesh.crypto.roster import MEMBER_COUNT_MAX
+from ridgemesh.messaging.model import COMMAND_RECIPIENT
 from ridgemesh.messaging.network import RADIO_PROFILE
 from ridgemesh.messaging.store.contacts import list_outsider_proof_times
 from ridgemesh.node.context import NodeContext
@@ -55,10 +57,15 @@ class HandheldNode(RadioNode, EndpointNode):
         self._announce_reply: Packet | None = None
         # From members that the roster lacks so far, each with its time of reception.
         self._unlisted_packets: deque[tuple[Packet, float]] = deque(maxlen=_UNLISTED_PACKET_COUNT_MAX)
+        # The roster's key when a coordinator last rejected an emergency. It may be too old to be accepted.
+        self._rejected_command_key: CommandKeyRecord | None = None
 
     def handle_membership_change(self, now_s: float) -> None:
         super().handle_membership_change(now_s)
         self.messenger.handle_roster_change(now_s)
+        if self._rejected_command_key and self._rejected_command_key != self._roster.get_command_key():
+            self._rejected_command_key = None
+            self.messenger.resend_pending(COMMAND_RECIPIENT, now_s)
         for packet, received_s in list(self._unlisted_packets):
             if packet.source <= len(self._roster):
                 self._unlisted_packets.remove((packet, received_s))
@@ -119,7 +126,7 @@ class HandheldNode(RadioNode, EndpointNode):
 
     def _receive_member_packet(self, packet: Packet, now_s: float) -> None:
         events = self.messenger.context.events
-        event_count = len(events)
+        event_count, rejection_count = len(events), self.messenger.emergency_rejection_count
         self.messenger.receive_member_packet(packet, now_s)
         if packet.payload in self.messenger.broadcasts.unverified_payloads:
             self.updater.expedite_update(now_s)
@@ -130,6 +137,9 @@ class HandheldNode(RadioNode, EndpointNode):
                 self._unlisted_packets.append((packet, now_s))
             if is_own_proof or is_unlisted:
                 self._radio_updates.handle_unknown_member(now_s)
+        if self.messenger.emergency_rejection_count != rejection_count:
+            self._rejected_command_key = self._roster.get_command_key()
+            self._radio_updates.handle_rejected_emergency(now_s)
 
     def _receive_announce_request(self, now_s: float) -> None:
         """Repeated requests suggest that the hub has a later announce, from before this disk was wiped."""

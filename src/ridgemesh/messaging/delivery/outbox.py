@@ -182,6 +182,10 @@ class Outbox:
                 heapq.heappush(self._expiry_heap, (entry.expiry_s, message_id))
         self._timer_s = min(self._timer_s, now_s)
 
+    def has_pending_emergency(self, recipient: bytes) -> bool:
+        priorities = FlowPriority.SOS, FlowPriority.EMERGENCY
+        return any((recipient, priority) in self._flows for priority in priorities)
+
     def list_waiting_copies(self) -> dict[bytes, bytes]:
         """Return the recipient of each group's copy that waits for a slot of its window, by message id."""
         flows = (flow for flow in self._flows.values() if flow.window is WindowKind.GROUP)

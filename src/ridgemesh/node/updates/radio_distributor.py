@@ -53,6 +53,7 @@ _UPDATE_COUNT_BEFORE_KEY_MAX = 8
 _ROUTER_WINDOW_S = 3.0
 _HANDHELD_WINDOW_MIN_S = 10.0
 _EXPEDITED_WINDOW_S = 45.0  # A cell of 20 handhelds needs this long for its key grants.
+_EMERGENCY_URGENCY_S = 120.0  # Outlasts the interval between two rejected attempts of an emergency.
 _ROUTER_PRIORITY_S = 12.0  # An advertisement and the exchange that it causes.
 _WINDOW_PER_MEMBER_S = 1.5
 _WINDOW_MAX_S = KEY_SWITCH_AGE_S / 2
@@ -108,6 +109,7 @@ class RadioDistributor:
         self._server = _NO_ADDRESS
         self._server_margin_db, self._server_epoch = 0.0, 0
         self._is_request_urgent = False  # This node and a neighbor may refuse each other's frames.
+        self._urgent_until_s = -math.inf  # Until then, every request is urgent.
         self._request_count = 0  # Since the last useful response.
         self._pending_requests: dict[bool, tuple[int, UpdateMessage]] = {}  # By whether it needs a chunk.
         self._chunk_allowed_s = now_s  # The duty cycle starts without credit.
@@ -226,6 +228,11 @@ class RadioDistributor:
             due_s = now_s + self._draw_delay_s(0, _HANDHELD_WINDOW_MIN_S) + self._draw_request_backoff_s()
             self._request_due_s = min(self._request_due_s, due_s)
             self._update_due_time()
+
+    def handle_rejected_emergency(self, now_s: float) -> None:
+        """Fetch a newer command key at once, or as soon as a neighbor has it."""
+        self._urgent_until_s = now_s + _EMERGENCY_URGENCY_S * self._time_scale
+        self.handle_unknown_member(now_s)
 
     def handle_broadcast(self, now_s: float) -> None:
         self._previewer.handle_broadcast(now_s)
@@ -367,6 +374,8 @@ class RadioDistributor:
         if self._request_due_s == math.inf:
             window_s = _ROUTER_WINDOW_S if is_addressed else self._compute_window_s(now_s)
             self._request_due_s = now_s + self._draw_delay_s(0, window_s) + self._draw_request_backoff_s()
+        if now_s < self._urgent_until_s:
+            self.handle_unknown_member(now_s)
 
     def _select_server(self, sender: int, epoch: int, margin_db: float) -> None:
         """A key that this node lacks outranks the signal, unless the node that has it does not answer."""
