@@ -1,4 +1,4 @@
-"""An SOS while a handheld's roster is outdated. The expected failure has a control that passes."""
+"""An SOS while a handheld's roster is outdated. Each expected failure has a control that passes."""
 
 from copy import copy
 from dataclasses import replace
@@ -17,6 +17,9 @@ from ridgemesh.testbed.sim.authority import publish_changes, publish_roster, sig
 
 ADDITIONS_ARE_ORDERED = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="a handheld applies additions only in their order"
+)
+REQUESTS_ARE_SPREAD = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only a rejected emergency expedites the update"
 )
 
 
@@ -96,3 +99,14 @@ def test_only_a_rejected_emergency_expedites_the_update(monkeypatch, is_emergenc
     simulation.advance_time(75)
     assert base.node.messenger.get_status(0)["rejected_packets"] > 0
     assert (handheld.host.membership.roster.get_command_key().generation > 0) == is_emergency
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("revocation_count", [3, pytest.param(4, marks=REQUESTS_ARE_SPREAD)])
+def test_routine_text_after_separate_revocations_is_on_time(monkeypatch, revocation_count):
+    simulation = publish_separate_revocations(monkeypatch, revocation_count)
+    simulation.advance_time(15)
+    for handheld in simulation.handhelds:
+        call_node(handheld, handheld.node.messenger.send_message, COMMAND_RECIPIENT, "Segment 3 clear")
+    simulation.advance_time(120)
+    assert len(simulation.coordinators[0].node.messenger.store.list_inbox()) == 3
