@@ -6,8 +6,11 @@ from unittest.mock import Mock
 import pytest
 from support.radio_context import FIRST_HANDHELD, FIRST_RELAY, LOADED_ROUTE, create_context
 
+from ridgemesh.backbone.packet import Context
+from ridgemesh.core.payloads import PREFIX_BYTES, LinkData, create_outbound_packet
 from ridgemesh.core.radio_packet import Packet, PacketKind
 from ridgemesh.radio.access.congestion import CongestionControl
+from ridgemesh.radio.fragments import fragment_packet
 from ridgemesh.radio.link.builder import select_entries
 from ridgemesh.radio.link.feedback import INDICATION_COPY_COUNT, create_indication
 from ridgemesh.radio.link.layer import LinkLayer
@@ -263,3 +266,16 @@ def test_answers_precede_messages_at_each_priority():
     link.is_expedited = lambda is_emergency, now_s: False  # As in a burst.
     entries = select_entries(create_context(FIRST_RELAY), link, 200, 0)
     assert list(map(link.queue.read_packet, entries)) == [*reversed(emergencies), PROOF, MESSAGE]
+
+
+@pytest.mark.parametrize("payload_bytes_max", [100, 300])
+@pytest.mark.parametrize("is_same_link", [False, True])
+def test_emergency_waits_only_for_the_round_trip_packet_of_its_own_link(is_same_link, payload_bytes_max):
+    link, prefix = create_link(), bytes(PREFIX_BYTES)
+    rtt_data = LinkData(prefix if is_same_link else b"\1" * PREFIX_BYTES, Context.LINK_RTT, bytes(64))
+    emergency = create_outbound_packet(FIRST_HANDHELD, LinkData(prefix, Context.NONE, bytes(208)), True)
+    parts = fragment_packet(emergency, payload_bytes_max)
+    for packet in create_outbound_packet(FIRST_HANDHELD, rtt_data), *parts:
+        enqueue_packet(link, packet, is_upward=True)
+    held_parts = [part for part in parts if part not in list_sendable_packets(link)]
+    assert len(held_parts) == is_same_link

@@ -58,25 +58,15 @@ def is_link_fragment(packet: Packet) -> bool:
         return False
 
 
-def _get_link_context(packet: Packet) -> int | None:
+def find_link_prefix(packet: Packet, *contexts: Context) -> bytes | None:
+    """Return the link prefix if `packet` is link data with one of `contexts`, or its first fragment."""
+    if is_link_fragment(packet) and (fragment := split_fragment(packet)).fragment_index == 0:
+        packet = packet._replace(kind=fragment.kind, payload=fragment.data)
     try:
         payload = parse_payload(packet) if packet.kind is PacketKind.LINK else None
     except MalformedPacketError:
         return None
-    return payload.context if isinstance(payload, LinkData) else None
-
-
-def is_link_rtt(packet: Packet) -> bool:
-    """Return whether `packet` is the round-trip packet, which completes the handshake of a link."""
-    return _get_link_context(packet) == Context.LINK_RTT
-
-
-def completes_link_content(packet: Packet) -> bool:
-    """Return whether `packet` is a link's message or identification, or a link packet's last fragment."""
-    if is_link_fragment(packet):
-        fragment = split_fragment(packet)
-        return fragment.fragment_index == fragment.fragment_count - 1
-    return _get_link_context(packet) in (Context.NONE, Context.LINK_IDENTIFY)
+    return payload.link_prefix if isinstance(payload, LinkData) and payload.context in contexts else None
 
 
 def is_outsider_content(packet: Packet) -> bool:

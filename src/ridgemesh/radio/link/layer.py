@@ -17,12 +17,13 @@ import math
 from collections.abc import Collection, Iterable, Sequence
 from typing import Protocol
 
+from ridgemesh.backbone.packet import Context
 from ridgemesh.core.arena import Region
 from ridgemesh.core.radio_packet import NEARBY_ADDRESS, Packet, PacketKind
 from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.broadcast import is_broadcast_part
 from ridgemesh.radio.context import RadioContext
-from ridgemesh.radio.fragments import completes_link_content, is_link_fragment, is_link_rtt
+from ridgemesh.radio.fragments import find_link_prefix, is_link_fragment
 from ridgemesh.radio.link.feedback import ACK_LIFETIME_S, INDICATION_COPY_COUNT, Feedback, create_indication
 from ridgemesh.radio.link.queue import (
     AWAITS_PROOF_FLAG,
@@ -222,24 +223,28 @@ class LinkLayer:
         ]
 
     def _list_unblocked_entries(self) -> list[QueueEntry]:
-        """Omit the waiting link content that would overtake a round-trip packet from the same handheld.
+        """Omit the waiting content, or its first fragment, that would overtake its link's round-trip packet.
 
         A stock client ignores a link's content until it has that packet. Second copies have their own order.
         """
         entries, read_packet = self.queue.list_entries(), self.queue.read_packet
         handshakes = [
-            (entry.source, entry.is_first_outsider_copy)
+            (prefix, entry.is_first_outsider_copy)
             for entry in entries
-            if entry.kind == PacketKind.LINK and entry.is_upward and is_link_rtt(read_packet(entry))
+            if entry.kind == PacketKind.LINK
+            and entry.is_upward
+            and (prefix := find_link_prefix(read_packet(entry), Context.LINK_RTT))
         ]
         if not handshakes:
             return entries
+        content_contexts = Context.NONE, Context.LINK_IDENTIFY
         return [
             entry
             for entry in entries
             if entry.state != EntryState.WAITING
-            or (entry.source, entry.is_first_outsider_copy) not in handshakes
-            or not completes_link_content(read_packet(entry))
+            or not entry.is_upward
+            or (find_link_prefix(read_packet(entry), *content_contexts), entry.is_first_outsider_copy)
+            not in handshakes
         ]
 
     def pause_messages(self, duration_s: float, now_s: float) -> None:
