@@ -159,3 +159,21 @@ def test_backup_follows_a_symbolic_link_to_the_state_directory(base):
 def test_destination_that_is_a_symbolic_link_loop_is_refused(command):
     Path("loop").symlink_to("loop")
     assert "to loop: " in run_line(command, 2)
+
+
+def test_backup_refuses_a_symbolic_link_to_an_empty_mount_point(base):
+    (base / "state").rename("unmounted")
+    Path("disk").mkdir()
+    (base / "state").symlink_to(Path("disk").resolve())
+    assert "disk, which is empty" in run_line("backup other --node base", 2)
+    assert not Path("other").exists()
+
+
+@pytest.mark.parametrize("has_database", [False, True])
+def test_backup_reports_messages_only_if_it_copied_a_database(base, has_database):
+    if not has_database:
+        (base / "state").rename("unmounted")
+        (base / "state").mkdir()
+    output = run_line("backup other --node base")
+    assert Path("other", DATABASE_NAME).exists() == has_database
+    assert ("keys and messages" in output, "no messages" in output) == (has_database, not has_database)

@@ -17,5 +17,6 @@ def command(directory: Path, destination: Path) -> None:
     """
     from ridgemesh.node.backup import back_up_node
 
-    back_up_node(directory, destination)
-    click.echo(f"{destination} has this node's keys and messages. Keep it secret, and do not run it.")
+    has_database = back_up_node(directory, destination)
+    contents = "keys and messages" if has_database else "keys but no messages, because no database was found"
+    click.echo(f"{destination} has this node's {contents}. Keep it secret, and do not run it.")

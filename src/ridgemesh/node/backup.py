@@ -26,12 +26,18 @@ from ridgemesh.node.layout import NodeLayout, read_api_token
 from ridgemesh.node.recovery import merge_backup
 
 
-def back_up_node(directory: Path, destination: Path) -> None:
-    """Copy the running or stopped node in `directory` to `destination`, which must be absent or empty."""
+def back_up_node(directory: Path, destination: Path) -> bool:
+    """Copy the running or stopped node in `directory` to `destination`, which must be absent or empty.
+
+    Return whether the copy has a message database.
+    """
     layout = load_node(directory).layout
     _check_separation(directory, destination)
     with stage_directory(destination, verb="back up to") as staging_directory:
-        _copy_node(layout, NodeLayout(staging_directory), checks_rows=True)
+        _check_state_mount(layout.state_directory)
+        target = NodeLayout(staging_directory)
+        _copy_node(layout, target, checks_rows=True)
+        return target.database.exists()
 
 
 def restore_node(backup_directory: Path, directory: Path) -> Path | None:
@@ -148,6 +154,15 @@ def _check_link_target(path: Path) -> None:
         raise InputError(
             f"{path} is a symbolic link to {path.readlink()}, which does not exist; "
             "mount or restore its target, or delete the link"
+        )
+
+
+def _check_state_mount(path: Path) -> None:
+    """The mount point of a disk that is not mounted is an empty directory."""
+    if path.is_symlink() and path.is_dir() and not os.listdir(path):
+        raise InputError(
+            f"{path} is a symbolic link to {path.readlink()}, which is empty; "
+            "mount its disk or, if the node has never run, start it once"
         )
 
 
