@@ -10,4 +10,4 @@
 
 **Test.** `tests/daemon/test_report_recipient.py`, simulated.
 
-**Cost.** To report to such a member, write `Command` or its address. If the roster has both `Command` and `All coordinators` as call signs, the former still gets the reports.
+**Cost.** To report to such a member, write `Command` or its address. A roster that also has the call sign `All coordinators` is the subject of 21.51.

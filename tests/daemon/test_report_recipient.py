@@ -10,12 +10,15 @@ from ridgemesh.daemon.api.mailbox import Mailbox
 from ridgemesh.messaging.model import COMMAND_RECIPIENT
 
 
-def send_report(call_sign, recipient_name, revoked_indexes=()):
+def send_report(call_sign, recipient_name, revoked_indexes=(), coordinator_call_sign="Base"):
     """Return the address of the member with `call_sign`, and that of the report's recipient."""
     network = MemberNetwork(
         3,
         revoked_indexes=revoked_indexes,
-        overrides={1: {"call_sign": call_sign}, 2: {"role": Role.COORDINATOR}},
+        overrides={
+            1: {"call_sign": call_sign},
+            2: {"role": Role.COORDINATOR, "call_sign": coordinator_call_sign},
+        },
     )
     sender, member, _ = network.endpoints
     mailbox = Mailbox(sender, Mock(get_time_s=lambda: network.now_s), network.roster, None)
@@ -34,3 +37,7 @@ def test_default_recipient_is_every_coordinator(call_sign, revoked_indexes):
 def test_another_spelling_names_the_member():
     member_address, recipient = send_report("Command", "Command")
     assert recipient == member_address
+
+
+def test_default_recipient_is_every_coordinator_if_members_have_both_of_its_names():
+    assert send_report("Command", "command", coordinator_call_sign="All coordinators")[1] == COMMAND_RECIPIENT

@@ -166,7 +166,8 @@ class Mailbox:
 
     def send_position_report(self, request: Mapping[str, Any]) -> OutboxRecord:
         """The default `report_to`, "command", means the coordinators even if a member has that call sign."""
-        if request["to"] == "command" and (name := format_call_sign(COMMAND_RECIPIENT, self._roster)):
+        if request["to"] == "command" and self._roster:
+            name = format_call_sign(COMMAND_RECIPIENT, self._roster) or COMMAND_RECIPIENT.hex()
             request = {**request, "to": name}
         return self.send_message(request)
 
