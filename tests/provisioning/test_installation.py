@@ -3,6 +3,7 @@
 import shutil
 from pathlib import Path
 
+import pytest
 from support.commands import read_tree, run_line
 from support.processes import create_identity
 
@@ -103,3 +104,29 @@ def test_dash_team_of_an_earlier_release_takes_no_new_member_and_conflicts_with_
     assert "already a member" in run_line("district add d roster.csv")
     roster = load_node(nodes_directory / "new").membership.roster
     assert [member.team for member in roster if member.call_sign in ("Old", "New")] == ["-", ""]
+
+
+@pytest.mark.parametrize("dash", ["\N{EN DASH}", "\N{EM DASH}", "\N{MINUS SIGN}", "\N{EM DASH} -"])
+def test_unicode_dash_is_blank_in_new_rows_and_matches_an_existing_team(nodes_directory, dash):
+    with open_district(Path("d")) as district:
+        member = create_member(0, create_identity("Old").public_key, Role.HANDHELD, "Old", dash)
+        district._commit_roster(district._sign_changes([encode_addition(member)]))
+    Path("roster.csv").write_text(
+        f"call sign,role,team\nOld,handheld,{dash}\nNew,handheld,{dash}\nDog,handheld,K{dash}9\n", "utf-8"
+    )
+    assert run_line("district add d roster.csv").count("Added") == 2
+    assert "already a member" in run_line("district add d roster.csv")
+    teams = {member.call_sign: member.team for member in load_node(nodes_directory / "new").membership.roster}
+    assert (teams["Old"], teams["New"], teams["Dog"]) == (dash, "", f"K{dash}9")
+
+
+def test_repetition_of_an_interrupted_installation_names_the_copy_to_keep(nodes_directory):
+    shutil.copytree(nodes_directory / "base", "usb/base")
+    shutil.copytree(nodes_directory / "north", "other/base")
+    (nodes_directory / "base/district.key").unlink()
+    expected_files = read_tree()
+    assert "keep usb/base" in run_line("district install d base --to usb", expected_status=2)
+    assert "not an empty directory" in run_line("district install d base --to other", expected_status=2)
+    assert read_tree() == expected_files
+    Path("usb/base/config.toml").unlink()
+    assert "their files differ" in run_line("district install d base --to usb", expected_status=2)

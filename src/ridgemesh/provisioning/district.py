@@ -11,6 +11,7 @@ from importlib.resources import files
 from pathlib import Path
 from random import SystemRandom
 from typing import NamedTuple
+from unicodedata import category
 
 from ridgemesh.core.errors import InputError, MalformedPacketError
 from ridgemesh.crypto.bls import BlsKey
@@ -94,6 +95,13 @@ def _collect_proof_keys(
     return [ProofKey(m.short_address, keys[m.public_key]) for m in endpoints if m.public_key in keys]
 
 
+def _normalize_team(team: str) -> str:
+    """Return `normalize_name(team)`, or "" if that has only spaces and Unicode dashes."""
+    name = normalize_name(team)
+    is_blank = all(character in " \N{MINUS SIGN}" or category(character) == "Pd" for character in name)
+    return "" if is_blank else name
+
+
 def _check_existing_member(member: Member, row: RosterRow, card_key: bytes | None) -> None:
     """A member's own card, which only supplies its proof key, may omit the team."""
     if card_key not in (None, member.public_key):
@@ -101,7 +109,7 @@ def _check_existing_member(member: Member, row: RosterRow, card_key: bytes | Non
             f"{member.call_sign!r} is already a member with another key; use another call sign or, if that "
             "device is lost, revoke it first, which is permanent"
         )
-    is_same_team = normalize_name(row.team) == normalize_name(member.team) or (card_key and not row.team)
+    is_same_team = _normalize_team(row.team) == _normalize_team(member.team) or (card_key and not row.team)
     if row.role is not member.role or not is_same_team:
         raise InputError(
             f"{member.call_sign!r} is already a member with the role {member.role.name.lower()} and the team "
@@ -172,14 +180,14 @@ class District:
     ) -> tuple[list[Member], dict[Member, Identity]]:
         active = {normalize_name(m.call_sign): m for m in self.roster if not m.is_revoked}
         # A cell such as "-" is normalized to "", and is no team.
-        teams = {normalize_name(member.team): member.team for member in active.values()} | {"": ""}
+        teams = {_normalize_team(member.team): member.team for member in active.values()} | {"": ""}
         public_keys = {member.public_key for member in self.roster}
         members: list[Member] = []
         identities = {}
         for row, card_key, _ in sorted(
             pending_members, key=lambda pending_member: get_address_rank(pending_member.row.role)
         ):
-            team = teams.setdefault(normalize_name(row.team), row.team)
+            team = teams.setdefault(_normalize_team(row.team), row.team)
             if existing := active.get(normalize_name(row.call_sign)):
                 _check_existing_member(existing, row._replace(team=team), card_key)
                 continue

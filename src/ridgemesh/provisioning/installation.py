@@ -3,6 +3,7 @@
 import os
 import shutil
 from collections.abc import Sequence
+from contextlib import suppress
 from pathlib import Path
 
 from ridgemesh.core.errors import InputError
@@ -50,7 +51,9 @@ def install_node(layout: DistrictLayout, directory: Path, parent_directory: Path
     destination = parent_directory / directory.name
     _check_outside_district(layout, destination)
     with lock_directory(directory):
-        _copy_files(directory, [path for path in directory.rglob("*") if path.is_file()], destination)
+        paths = [path for path in directory.rglob("*") if path.is_file()]
+        _check_previous_copy(directory, paths, destination)
+        _copy_files(directory, paths, destination)
         _remove_directory(directory)
     return destination
 
@@ -79,6 +82,25 @@ def _check_outside_district(layout: DistrictLayout, destination: Path) -> None:
     # `Path.resolve` raises `RuntimeError` for a symbolic link loop.
     if Path(os.path.realpath(destination)).is_relative_to(layout.directory.resolve()):
         raise InputError(f"{destination} is inside the district directory {layout.directory}")
+
+
+def _has_copy(path: Path, directory: Path, destination: Path) -> bool:
+    with suppress(OSError):
+        return path.read_bytes() == (destination / path.relative_to(directory)).read_bytes()
+    return False
+
+
+def _check_previous_copy(directory: Path, paths: Sequence[Path], destination: Path) -> None:
+    """An interruption can leave `directory` partly deleted, so the user must not clear `destination`."""
+    if _has_copy(NodeLayout(directory).identity_key, directory, destination):
+        hint = (
+            f"keep {destination}, which has every file of the original, and delete {directory}"
+            if all(_has_copy(path, directory, destination) for path in paths)
+            else "their files differ, so compare them before you delete either, and run only one"
+        )
+        raise InputError(
+            f"{destination} is already a copy of {directory}, as after an interrupted installation; {hint}"
+        )
 
 
 def _copy_files(directory: Path, paths: Sequence[Path], destination: Path) -> None:
