@@ -2,12 +2,15 @@
 
 from contextlib import ExitStack
 from copy import copy
+from dataclasses import replace
 from pathlib import Path
+from random import Random
 
 import pytest
 from support.commands import run_directory, run_line
 from support.membership import (
     assert_text_is_delivered,
+    boot_as,
     create_addition,
     create_district,
     ignore_revocation,
@@ -16,14 +19,16 @@ from support.membership import (
 )
 from support.processes import assert_text_is_delivered as assert_text_reaches_client
 from support.processes import reserve_port, start_command, wait_until
+from support.simulation import create_chain
 
 from ridgemesh.core.errors import InputError
+from ridgemesh.crypto.identity import generate_identity
 from ridgemesh.crypto.roster import Role
 from ridgemesh.crypto.roster_changes import get_update
 from ridgemesh.messaging.model import MessageStatus
 from ridgemesh.provisioning.merge import find_abandonment, merge_rosters
 from ridgemesh.provisioning.update_file import read_update_file
-from ridgemesh.testbed.sim.authority import publish_changes
+from ridgemesh.testbed.sim.authority import publish_changes, sign_changes
 
 
 def publish_merge(simulation, publisher, own, other):
@@ -72,6 +77,30 @@ def test_fork_is_reported_and_a_merge_excludes_the_revoked_device(
     assert lost.get_status(message_id) is MessageStatus.FAILED
     assert lost.host.membership.key_epoch < 2
     assert not any(map(list_alerts, nodes))
+
+
+ADDRESS_IS_SHARED = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a radio frame names its sender only by short address"
+)
+
+
+@pytest.mark.parametrize("is_forked", [False, pytest.param(True, marks=ADDRESS_IS_SHARED)])
+def test_gateways_of_two_histories_are_no_duplicate_device(is_forked):
+    links = create_chain("gateway0", "gateway1", "gateway2", "gateway0", "handheld0")
+    simulation = create_district(links=links, gateway_count=3)
+    membership = simulation.coordinators[0].host.membership
+    computers = {"South": simulation.nodes["gateway1"], "East": simulation.nodes["gateway2"]}
+    for call_sign, computer in computers.items():
+        roster = copy(membership.roster)
+        for name in [call_sign] if is_forked else computers:
+            sign_changes(simulation.district, roster, create_addition(Role.GATEWAY, name))
+        identity = generate_identity(Random(call_sign))
+        short_address = roster.find_member(identity.address).short_address
+        boot_as(
+            computer, identity, replace(computer.host.membership, roster=roster, short_address=short_address)
+        )
+    simulation.advance_time(300)
+    assert "duplicate_device" not in [kind for node in computers.values() for kind, _ in list_alerts(node)]
 
 
 def get_membership(client):
