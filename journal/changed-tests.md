@@ -166,3 +166,53 @@ These statements in the documents became weaker than in b299ed3. None is in the 
 | `idempotency_key` has at most 256 bytes, `since_s` is whole seconds, and failed flash refuses routine messages to any outsider. | The documents omitted these limits. |
 
 The reviewer corrected six statements that the fixes had outdated, or that disagreed with the code or the next paragraph.
+
+## Changes after d58fccf
+
+A model that wrote none of these changes reviewed each altered line of the tests, the testbed and the demo. Two changes are less strict, and one removes a timing limit that its test did not mean to have.
+
+| Commit | Change | Verdict |
+| --- | --- | --- |
+| 1262794b | The checker's `stranger_link_control` | Less strict, but sound and narrow. It came in response to a failure of CI, and follows a limit of the gateway that was already documented. See below. |
+| ed141a3f | The demo's 110 s count from each submission. | Less strict. The error overstated the wait, so the demo was wrong. But its three real-time tests rely on its exit status, and now allow 110 s for each of three stages instead of for all together. No test enforces the README's "one or two minutes". |
+| bc25ef54 | The hub test waits for the state `ready`. | Stricter, with the same timeouts. The old test could kill a hub during a failback, after which the gateway rightly waits longer. |
+| fbd5fbd9 | `test_notice_round_trips` has no deadline. | As strict about its result: the examples and the assertion are unchanged. The 200 ms were the library's default, and no promise. |
+| 43ef8bee | The CalTopo tests' mock wraps a real `FeedArbiter`. | As strict. No assertion changed. |
+| 262e9a9a | `TeamRig` takes a roster team. | As strict. The default is the earlier one, no team. |
+
+### A stranger's link control packets
+
+The brief promises replies from a destination that was contacted. In the failing exchange, the stock client opened the link and the handheld had written to no outsider.
+At f8f1a7b, the gateway's page already limited accepted links, and said that a path request alone is no writing to an outsider. So no promise covers the packet, and the new sentence in `promises.md` weakens none of the five.
+
+Two things are weaker than at f8f1a7b all the same. Its checker took any packet on an accepted link for a reply. And its gateway transmits all six packets of the failing exchange, as a simulation confirmed:
+the drop came with [11.6](bug-11-6-stranger-direct-rate.md). CI's log does not name the packet, so the cause of that one failure is inferred from the reproductions.
+
+The reviewer planted these faults in the simulated exchange:
+
+| Fault | Result |
+| --- | --- |
+| After a contact, the gateway drops one of five kinds of link packet. | Every drop is reported. |
+| It drops a stranger's messages, resource advertisements, round-trip packets or close. | Every drop is reported, except the identification that a correct gateway drops too. |
+| It forgets the contact, or keeps three quarters of the burst. | Reported |
+
+The checker counts 2 bytes more for each packet than the gateway. With 25 different gaps between two links, it reported no correct drop.
+
+No small change of the gateway makes the outcome unnecessary. If all three kinds pass, the test of 11.6 fails. If only identifications pass, that test and the failing exchange pass,
+but a stranger can then send two further messages instead of three, and the other two kinds are still dropped.
+
+The checker still reports two documented drops as violations. Both are simulated, and neither appeared on real processes.
+
+| Drop | When it is reported |
+| --- | --- |
+| A stranger's packet beyond the limits for accepted links | With a third link if links last about 20 s, but not if they last the 38 s that the stock client took. Also the fourth further message on the second link, at 20 s apart. |
+| A stock contact's retry of an unproven reply | From 320 bytes, or from 256 bytes after three link requests. The 224 bytes of `test_stock_cluster.py` were not dropped. |
+
+### Expected failures and repeated runs
+
+The six new expected failures are strict, simulated and name `AssertionError`. With `--runxfail`, each failed on its bug's assertion in two runs with different hash seeds.
+
+These passed ten times of ten on 32 cores, at a load of 25 to 55: the stock cluster's case that CI failed, the hub test, the demo's tests, the new console test, and the tests of the feeds' failures and the tracker.
+
+Two statements in `feeds.md` became weaker, for behavior that was already so. An export has each *received* SOS and point, not the node's own, and no expected failure shows that.
+The TAK feed needs a correct clock, and its SOS does not follow a standby coordinator's private fixes.
