@@ -178,6 +178,7 @@ A model that wrote none of these changes reviewed each altered line of the tests
 | bc25ef54 | The hub test waits for the state `ready`. | Stricter, with the same timeouts. The old test could kill a hub during a failback, after which the gateway rightly waits longer. |
 | fbd5fbd9 | `test_notice_round_trips` has no deadline. | As strict about its result: the examples and the assertion are unchanged. The 200 ms were the library's default, and no promise. |
 | 43ef8bee | The CalTopo tests' mock wraps a real `FeedArbiter`. | As strict. No assertion changed. |
+| dcfacdf4 | `sos_after_separate_revocations` loses its expected failure. | As strict. Both cases keep the 60 s and the count of three alerts. |
 | 262e9a9a | `TeamRig` takes a roster team. | As strict. The default is the earlier one, no team. |
 
 ### A stranger's link control packets
@@ -210,9 +211,11 @@ The checker still reports two documented drops as violations. Both are simulated
 
 ### Expected failures and repeated runs
 
-The six new expected failures are strict, simulated and name `AssertionError`. With `--runxfail`, each failed on its bug's assertion in two runs with different hash seeds.
+The twelve new expected failures are strict, use no real time and name `AssertionError`. With `--runxfail`, each failed on its bug's assertion in two runs with different hash seeds.
+The reviewer ran six of them before their commit: those of the last changes to the feeds, the tracker and forks.
 
-These passed ten times of ten on 32 cores, at a load of 25 to 55: the stock cluster's case that CI failed, the hub test, the demo's tests, the new console test, and the tests of the feeds' failures and the tracker.
+These passed ten times of ten on 32 busy cores: the stock cluster's case that CI failed, the hub test, the demo's tests, the two new console tests, and the tests of the feeds' failures and the tracker.
+In ten further runs of the hub test, the longest wait took 68 of its 120 s. These runs preceded dcfacdf4 and 4f04d161.
 
-Two statements in `feeds.md` became weaker, for behavior that was already so. An export has each *received* SOS and point, not the node's own, and no expected failure shows that.
-The TAK feed needs a correct clock, and its SOS does not follow a standby coordinator's private fixes.
+These statements in `feeds.md` became weaker, for behavior that was already so. An export has each *received* SOS and point, not the node's own, and no expected failure shows that.
+The TAK feed needs a correct clock, and its SOS does not follow a standby coordinator's private fixes. A slow clock can let an old fix through to CalTopo.
