@@ -7,10 +7,10 @@
 **Cause.** A stock client ignores what a link carries before the initiator's round-trip packet. If that packet's frame was lost, the message could pass it during the backoff, and then waited for the outbox's timeout.
 An emergency passed it by its priority, on each new link. The simulated outsider accepts either order, so no test showed this.
 
-**Fix.** A handheld or relay sends a link's message or identification, or its last fragment, only once the next hop has that handheld's round-trip packet. On a link that an emergency requested, the round-trip packet is an emergency too.
+**Fix.** A handheld or relay sends a link's message or identification, or its first fragment, only once the next hop has that link's round-trip packet. On a link that an emergency requested, the round-trip packet is an emergency too.
 Without the second part, the pause of routine packets held it back, and an emergency behind one relay took 51 s instead of 39 s.
 
-**Cost.** These are simulated direct texts to a ridgemesh outsider, 30 seeds a row. Other traffic is not affected.
+**Cost.** These are simulated direct texts to a ridgemesh outsider, 30 seeds a row, with the first version of the fix, which held the last fragment ([21.3](bug-21-3-emergency-waits-for-another-link.md)). Other traffic is not affected.
 
 | Relays, loss, priority | Wrong order before | After | Median time to arrival before | After |
 | --- | --- | --- | --- | --- |
