@@ -217,5 +217,5 @@ The reviewer ran six of them before their commit: those of the last changes to t
 These passed ten times of ten on 32 busy cores: the stock cluster's case that CI failed, the hub test, the demo's tests, the two new console tests, and the tests of the feeds' failures and the tracker.
 In ten further runs of the hub test, the longest wait took 68 of its 120 s. These runs preceded dcfacdf4 and 4f04d161.
 
-These statements in `feeds.md` became weaker, for behavior that was already so. An export has each *received* SOS and point, not the node's own, and no expected failure shows that.
+These statements in `feeds.md` became weaker, for behavior that was already so.
 The TAK feed needs a correct clock, and its SOS does not follow a standby coordinator's private fixes. A slow clock can let an old fix through to CalTopo.

@@ -14,6 +14,7 @@ from ridgemesh.crypto.envelope import Label
 from ridgemesh.crypto.roster import Role
 from ridgemesh.daemon.feeds.cot_feed import CotFeed
 from ridgemesh.daemon.feeds.sources import FeedArbiter
+from ridgemesh.daemon.feeds.tracks import TrackQuery
 from ridgemesh.gateway.alert_cache import ALERT_COUNT_MAX
 from ridgemesh.incident.alert_backup import compute_end_id
 from ridgemesh.incident.groups import GroupService
@@ -253,6 +254,19 @@ def test_teammate_that_returns_late_gets_the_sos_and_exports_it(rig, absence_s):
     assert list_states(rig.teammate) == ["open"]
     points = TrackReader(rig.teammate.database, 0, 2**33).generate_labeled_points()
     assert [kind for _, kind, _, _ in points] == ["sos"]
+
+
+EXPORT_READS_THE_INBOX = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="an export reads alerts only from the inbox"
+)
+
+
+@pytest.mark.parametrize("name", ["other", pytest.param("base", marks=EXPORT_READS_THE_INBOX)])
+def test_export_has_a_coordinator_s_own_sos(rig, name):
+    rig.send_alert(rig.other, sender=rig.base)
+    exporter = getattr(rig, name)
+    query = TrackQuery(exporter.database, bytes.hex, lambda _: True, own_address=exporter.identity.address)
+    assert "sos" in [waypoint.kind for waypoint in query.generate_waypoints()]
 
 
 @pytest.mark.parametrize("name", ["base", "teammate"])
