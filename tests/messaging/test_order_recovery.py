@@ -116,14 +116,14 @@ def test_repeated_broadcast_stays_older_than_its_countermand(network, recipient)
     ]
 
 
-def broadcast_countermand(network, recipient):
+def broadcast_countermand(network, recipient, interval_s=6):
     """Return the countermand of an order that its author lacks and that came from a fast clock."""
     base, post = network.endpoints[2:]
     base.clock_error_s = 300
     for endpoint in post, recipient:
         object.__setattr__(endpoint.messenger.context, "group_keys", GROUP_KEYS)
     base.send_message(recipient, "Enter")
-    network.advance_time(6)
+    network.advance_time(interval_s)
     with patch("ridgemesh.messaging.delivery.broadcasts.HANDHELD_COUNT_MIN", 1):
         group = GroupService(post.messenger).send_group_message(None, "Do NOT enter", network.now_s)
     (broadcast,) = (packet for packet in network.list_packets(post) if packet.kind is PacketKind.GROUP)
@@ -155,6 +155,37 @@ def test_broadcast_countermand_is_listed_between_two_orders_of_a_fast_clock(netw
     network.endpoints[2].send_message(recipient, "Return")
     network.advance_time(300)
     assert [text for text, _ in list_texts(recipient, COMMAND_RECIPIENT)] == ["Enter", countermand, "Return"]
+
+
+def mark_open_bug(value, reason):
+    return pytest.param(value, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+
+
+@pytest.mark.parametrize("delay_s", [300, mark_open_bug(1, "a raised key passes its author's proven keys")])
+def test_broadcast_countermand_stays_before_its_author_s_next_text(network, recipient, delay_s):
+    base, post = network.endpoints[2:]
+    countermand = broadcast_countermand(network, recipient, interval_s=170)
+    network.advance_time(delay_s)
+    copy_log(base, post)
+    post.send_message(recipient, "Report")
+    network.advance_time(300)
+    assert [text for text, _ in list_texts(recipient, COMMAND_RECIPIENT)] == ["Enter", countermand, "Report"]
+
+
+@pytest.mark.parametrize("is_broadcast", [False, True])
+@pytest.mark.parametrize("delay_s", [2, mark_open_bug(40, "an order status omits its time in transit")])
+def test_countermand_is_newest_after_a_delayed_order_status(network, recipient, delay_s, is_broadcast):
+    if is_broadcast:
+        countermand = broadcast_countermand(network, recipient, interval_s=14)
+    else:
+        base, post = network.endpoints[2:]
+        base.clock_error_s = 300
+        base.send_message(recipient, "Enter")
+        network.advance_time(14)
+        countermand = post.send_message(recipient, "Do NOT enter").content
+    network.get_delays_s = lambda packet: [delay_s if packet.source == recipient.short_address else 2]
+    network.advance_time(300)
+    assert [text for text, _ in list_texts(recipient, COMMAND_RECIPIENT)] == ["Enter", countermand]
 
 
 @pytest.mark.slow
