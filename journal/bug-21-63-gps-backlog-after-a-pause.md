@@ -9,6 +9,6 @@ With a receiver that sends no date, the next report had the oldest buffered posi
 
 **Fix.** The tracker notices when its process has not run for over 10 s. Such a fix that it reads within 3 s of resuming is dated to the start of the pause, and is not reported.
 
-**Cost.** That age is an upper bound, until the next live fix. A pause of up to 10 s goes unnoticed. A node with gpsd has one more timer a second.
+**Cost.** That age is an upper bound, until the next live fix (`bug-21-91-pause-ages-current-fix.md`). A pause of up to 10 s goes unnoticed. A node with gpsd has one more timer a second.
 
 **Test.** `test_fix_without_a_measurable_delay_is_as_old_as_the_pause` in `tests/daemon/test_tracker.py` fails without the fix. Both of the finder's scripts pass on real processes.

@@ -165,3 +165,18 @@ def test_fix_without_a_measurable_delay_is_as_old_as_the_pause(
         task.cancel()
 
     asyncio.run(read_fixes())
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an undated fix does not show its delay")
+def test_undated_fix_from_the_end_of_a_pause_is_current(monkeypatch):
+    tracker = PositionTracker(TcpAddress("127.0.0.1", 1), None, 600, Mock(), lambda: 0, 1800)
+    monkeypatch.setattr("ridgemesh.daemon.devices.gpsd.get_uptime_s", lambda: 60)
+    reader = Mock(at_eof=Mock(side_effect=[False] * 60 + [True]))
+    reports = [encode_report(time=None, lat=46.5 + index / 1e4) for index in range(60)]  # One a second.
+    reader.readline = AsyncMock(side_effect=reports)
+    monkeypatch.setattr(
+        "ridgemesh.daemon.devices.gpsd.open_tcp_streams", AsyncMock(return_value=(reader, Mock()))
+    )
+    tracker._detect_pause(0)
+    asyncio.run(tracker._serve_connection())
+    assert tracker.get_status()["fix_age_s"] <= 1
