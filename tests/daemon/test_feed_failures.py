@@ -392,6 +392,19 @@ def test_failed_request_for_the_time_of_caltopo_is_retried(monkeypatch):
     assert feed.get_status()["sent_count"] == 1 and not feed.get_status()["error"]
 
 
+def create_feed(node):
+    arbiter = FeedArbiter(node.node.replica, lambda: node.host.now_s)
+    return CalTopoFeed("http://127.0.0.1:1", "KEY", node.node.messenger, arbiter)
+
+
+def list_reported_latitudes(feed, is_log_forwarded):
+    feed._arbiter.acquire_feed = Mock(side_effect=[is_log_forwarded, ConnectionResetError])
+    feed._send_request = Mock(return_value=200)
+    with suppress(ConnectionResetError):
+        asyncio.run(feed._report_positions())
+    return [float(parse_qs(request.args[0])["lat"][0]) for request in feed._send_request.mock_calls]
+
+
 @pytest.mark.parametrize("delay_s", [1, 152], ids=["at_once", "after_the_announcement_expires"])
 @pytest.mark.parametrize(("last_recipient", "expected_latitudes"), [("base", []), ("command", [46.6])])
 def test_caltopo_gets_no_older_fix_after_a_takeover(monkeypatch, delay_s, last_recipient, expected_latitudes):
@@ -399,17 +412,6 @@ def test_caltopo_gets_no_older_fix_after_a_takeover(monkeypatch, delay_s, last_r
     (base, spare), handheld = simulation.coordinators, simulation.handhelds[0]
     monkeypatch.setattr(time, "time", base.host.get_utc_s)
     monkeypatch.setattr("ridgemesh.daemon.feeds.caltopo_feed.POLL_INTERVAL_S", 0)
-
-    def create_feed(node):
-        arbiter = FeedArbiter(node.node.replica, lambda: node.host.now_s)
-        return CalTopoFeed("http://127.0.0.1:1", "KEY", node.node.messenger, arbiter)
-
-    def list_reported_latitudes(feed, is_log_forwarded):
-        feed._arbiter.acquire_feed = Mock(side_effect=[is_log_forwarded, ConnectionResetError])
-        feed._send_request = Mock(return_value=200)
-        with suppress(ConnectionResetError):
-            asyncio.run(feed._report_positions())
-        return [float(parse_qs(request.args[0])["lat"][0]) for request in feed._send_request.mock_calls]
 
     active_feed, standby_feed, first_fix_s = create_feed(base), create_feed(spare), time.time()
     recipients = {"base": base.address, "command": COMMAND_RECIPIENT}
@@ -492,3 +494,114 @@ def test_tak_alert_follows_a_report_to_the_standby_coordinator(monkeypatch, is_p
         simulation.advance_time(1)
     alerts = (event for event in events if event.get("type") == "b-a-o-tbl")
     assert {float(alert.find("point").get("lat")) for alert in alerts} == {46.6}
+
+
+def mark_known_issue(*values, reason):
+    return pytest.param(*values, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason))
+
+
+def mock_caltopo_server(monkeypatch, get_utc_s, failure_count=0):
+    """The server refuses the first `failure_count` requests."""
+    response = Mock(status=200, getheader=lambda *_: formatdate(get_utc_s(), usegmt=True))
+    connection = Mock(getresponse=Mock(side_effect=[OSError] * failure_count + [response] * 10))
+    monkeypatch.setattr("ridgemesh.daemon.feeds.caltopo_feed.HTTPConnection", Mock(return_value=connection))
+    monkeypatch.setattr("ridgemesh.daemon.feeds.caltopo_feed.POLL_INTERVAL_S", 0)
+
+
+def list_tak_latitudes(node, is_log_forwarded):
+    arbiter = FeedArbiter(node.node.replica, lambda: node.host.now_s)
+    events = list_events(node.node.messenger, arbiter, is_log_forwarded)
+    return [float(event.find("point").get("lat")) for event in events]
+
+
+@pytest.mark.parametrize(
+    ("server", "clock_error_s"),
+    [("caltopo", -120), ("tak", 0), mark_known_issue("tak", -120, reason="the times are of two clocks")],
+)
+def test_shared_fix_is_forwarded_after_an_older_private_one_at_a_peer(monkeypatch, server, clock_error_s):
+    simulation = create_command_district()
+    (base, spare), handheld = simulation.coordinators, simulation.handhelds[0]
+    base.host.utc_error_s += clock_error_s
+    mock_caltopo_server(monkeypatch, spare.host.get_utc_s)
+    latitudes = []
+    for node, recipient, lat in (spare, spare.address, 46.5), (base, COMMAND_RECIPIENT, 46.6):
+        monkeypatch.setattr(time, "time", node.host.get_utc_s)
+        submit_message(handheld, recipient, Location(lat, 7.8))
+        simulation.advance_time(10)
+        if server == "tak":
+            latitudes += list_tak_latitudes(node, node is base)
+        else:
+            latitudes += list_reported_latitudes(create_feed(node), node is base)
+    assert latitudes == [46.5, 46.6]
+
+
+@pytest.mark.parametrize(
+    "is_peer_online", [True, mark_known_issue(False, reason="only the peer knows of the private fix")]
+)
+def test_standby_that_was_off_gives_caltopo_no_older_fix(monkeypatch, is_peer_online):
+    simulation = create_command_district()
+    (base, spare), handheld = simulation.coordinators, simulation.handhelds[0]
+    monkeypatch.setattr(time, "time", base.host.get_utc_s)
+    mock_caltopo_server(monkeypatch, time.time)
+    submit_message(handheld, COMMAND_RECIPIENT, Location(46.5, 7.8))
+    simulation.advance_time(10)
+    simulation.stop_node(spare.name)
+    submit_message(handheld, base.address, Location(46.6, 7.8))
+    simulation.advance_time(30)
+    latitudes = list_reported_latitudes(create_feed(base), True)
+    if not is_peer_online:
+        simulation.stop_node(base.name)
+    simulation.start_node(spare.name)
+    simulation.advance_time(20)
+    assert latitudes + list_reported_latitudes(create_feed(spare), True) == [46.6]
+
+
+def count_reports(feed, attempt_count=1):
+    for _ in range(attempt_count):
+        feed._arbiter = create_arbiter(Mock(side_effect=[True, ConnectionResetError]))
+        with suppress(OSError):
+            asyncio.run(feed._report_positions())
+    return feed.get_status()["sent_count"]
+
+
+@pytest.mark.parametrize(
+    ("delay_s", "downtime_s", "expected_count"), [(1200, 10, 0), (0, 1200, 0), (0, 10, 1)]
+)
+def test_coordinator_that_starts_with_a_slow_clock_reports_only_a_fresh_stored_fix(
+    monkeypatch, delay_s, downtime_s, expected_count
+):
+    network = MemberNetwork()
+    base, member = network.endpoints
+    monkeypatch.setattr(time, "time", base.get_utc_s)
+    mock_caltopo_server(monkeypatch, network.get_utc_s)
+    member.clock_error_s = -delay_s
+    member.send_message(base, Location(46.5, 7.8))
+    network.advance_time(downtime_s)
+    base.clock_error_s = -3600
+    feed = CalTopoFeed("http://127.0.0.1:1", "KEY", base.messenger, FeedArbiter())
+    assert count_reports(feed) == expected_count
+    network.advance_time(3600 - delay_s - downtime_s)  # The slow clock reaches the time of the fix.
+    assert count_reports(feed) == expected_count
+
+
+@pytest.mark.parametrize(
+    ("clock_error_s", "delay_s", "failure_count", "expected_count"),
+    [
+        (-3600, 1200, 2, 0),
+        (-3600, 10, 2, 1),
+        mark_known_issue(-3600, 1200, 1, 0, reason="a failed HEAD request does not delay the report"),
+        mark_known_issue(-600, 660, 0, 0, reason="the delay cancels the error of the clock"),
+    ],
+)
+def test_slow_clock_hides_no_delay_from_the_caltopo_feed(
+    monkeypatch, clock_error_s, delay_s, failure_count, expected_count
+):
+    network = MemberNetwork()
+    base, member = network.endpoints
+    base.clock_error_s, member.clock_error_s = clock_error_s, 10 - delay_s
+    monkeypatch.setattr(time, "time", base.get_utc_s)
+    mock_caltopo_server(monkeypatch, network.get_utc_s, failure_count)
+    member.send_message(base, Location(46.5, 7.8))
+    network.advance_time(10)
+    feed = CalTopoFeed("http://127.0.0.1:1", "KEY", base.messenger, FeedArbiter())
+    assert count_reports(feed, attempt_count=2) == expected_count

@@ -76,7 +76,7 @@ class ForwardedFix(NamedTuple):
     """The sender forwards a fix that is not in the log. `item_id` names the map server and the member."""
 
     item_id: bytes
-    fixed_at_s: int
+    fixed_at_s: int  # For CalTopo, the fix's order key instead.
 
 
 class CommitFragment(NamedTuple):

@@ -26,7 +26,7 @@ _CLOCK_REQUEST_INTERVAL_S = 60.0
 _CLOCK_RETRY_INTERVAL_S = 5.0
 _CLOCK_TOLERANCE_S = 30.0  # By which a sender's clock may be ahead of the server's.
 _OLD_FIX_ERROR = (
-    f"the last fix was over {CALTOPO_FIX_AGE_MAX_S} s old on arrival; it was delayed, or this clock is fast"
+    f"the last fix was over {CALTOPO_FIX_AGE_MAX_S} s old on arrival; it was delayed, or a clock is wrong"
 )
 
 
@@ -62,6 +62,7 @@ class CalTopoFeed:
         }
 
     async def _report_positions(self) -> None:
+        self._clock_request_due_s = -math.inf  # A retry must not precede a pending request for the time.
         while True:
             # A request can take seconds, so the store is read again after each.
             await self._synchronize_clock()
@@ -89,9 +90,11 @@ class CalTopoFeed:
         self._known_positions = positions
 
     def _skip_obsolete_positions(self) -> None:
-        """A peer's announcement of a newer fix can expire while the older fix is still fresh."""
+        """A skip is final, because a peer's announcement expires and a slow clock reaches a fix's time."""
         for member, position in self._positions.read_positions().values():
-            if self._arbiter.is_fix_obsolete(self._server_name, position):
+            fix_key = self._positions.fix_keys[member.address]
+            is_obsolete = self._arbiter.is_fix_key_obsolete(self._server_name, member.address, fix_key)
+            if is_obsolete or self._is_age_hidden(position):
                 self._reported_positions[member.address] = position
 
     async def _synchronize_clock(self) -> None:
@@ -115,10 +118,14 @@ class CalTopoFeed:
         self._clock_request_due_s, self._unverified_positions = now_s + _CLOCK_REQUEST_INTERVAL_S, set()
 
     def _is_clock_in_doubt(self, position: Position) -> bool:
-        if (time_s := self._find_sender_time_s(position)) is None:
-            return False
-        is_postdated = time_s > position.fixed_at_s + _CLOCK_TOLERANCE_S
-        return not self._is_fresh(position) or (is_postdated and self._server_offset_s == math.inf)
+        if self._server_offset_s == math.inf and self._find_postdated_time_s(position) is not None:
+            return True
+        return self._find_sender_time_s(position) is not None and not self._is_fresh(position)
+
+    def _find_postdated_time_s(self, position: Position) -> float | None:
+        """Return the time of `position` if that is after its arrival or the present, by this node's clock."""
+        time_s = self._find_sender_time_s(position) or position.fixed_at_s
+        return time_s if time_s > min(position.fixed_at_s, time.time()) + _CLOCK_TOLERANCE_S else None
 
     def _find_sender_time_s(self, position: Position) -> float | None:
         """Return the time of `position` by its sender's clock, or None if it is too old by any clock."""
@@ -135,12 +142,12 @@ class CalTopoFeed:
         return -_CLOCK_TOLERANCE_S <= age_s <= CALTOPO_FIX_AGE_MAX_S
 
     def _is_age_hidden(self, position: Position) -> bool:
-        """Return whether `position` is old, but has its time of arrival because this node's clock is slow."""
+        """Return whether `position` is old, but looks fresh because this node's clock is slow."""
         server_time_s = self._context.clock.get_steady_s() + self._server_offset_s
         if not time.time() + _CLOCK_TOLERANCE_S < server_time_s < math.inf:
             return False
-        time_s = self._find_sender_time_s(position) or 0.0
-        return position.fixed_at_s + _CLOCK_TOLERANCE_S < time_s < server_time_s - CALTOPO_FIX_AGE_MAX_S
+        time_s = self._find_postdated_time_s(position)
+        return time_s is not None and time_s < server_time_s - CALTOPO_FIX_AGE_MAX_S
 
     def _rank_entry(self, entry: tuple[Member, Position]) -> tuple[int, float]:
         member, position = entry
@@ -152,6 +159,7 @@ class CalTopoFeed:
             {"id": member.call_sign, "lat": f"{location.lat:.5f}", "lng": f"{location.lon:.5f}"}
         )
         is_shared = member.address in list_shared_position_senders(self._context.store)
+        fix_key = self._positions.fix_keys[member.address]
         status = await asyncio.to_thread(self._send_request, query)
         if status < HTTPStatus.INTERNAL_SERVER_ERROR and status != HTTPStatus.TOO_MANY_REQUESTS:
             self._reported_positions[member.address] = position  # Repeating it would give the same result.
@@ -160,7 +168,7 @@ class CalTopoFeed:
             raise OSError(f"HTTP status {status}")
         del self._failure_counts[member.address]
         if not is_shared:  # The peers have only an older fix.
-            self._arbiter.announce_fix(self._server_name, position)
+            self._arbiter.announce_fix_key(self._server_name, member.address, fix_key)
         self._connection.mark_connected()
         self._sent_count += 1
 

@@ -8,7 +8,12 @@ from ridgemesh.crypto.roster import Member, Role
 from ridgemesh.incident.messages import ForwardedFix
 from ridgemesh.incident.replica import Replica
 from ridgemesh.messaging.context import MessagingContext
-from ridgemesh.messaging.store.positions import Position, list_newest_positions, list_shared_position_senders
+from ridgemesh.messaging.store.positions import (
+    Position,
+    get_newest_fix_key,
+    list_newest_positions,
+    list_shared_position_senders,
+)
 
 POLL_INTERVAL_S = 1.0
 _START_WAIT_S_MAX = 45.0  # For a slow peer's first reply.
@@ -54,11 +59,25 @@ class FeedArbiter:
         if self._replica and server_name:
             self._replica.leases.announce_fix(_describe_fix(server_name, position), self._get_time_s())
 
+    def is_fix_key_obsolete(self, server_name: str, address: bytes, fix_key: int) -> bool:
+        """Like `is_fix_obsolete`, but by the sender's order key, which no coordinator's clock affects."""
+        fix = ForwardedFix(_get_item_id(server_name, address), fix_key)
+        return self._replica is not None and self._replica.leases.has_newer_fix(fix, self._get_time_s())
+
+    def announce_fix_key(self, server_name: str, address: bytes, fix_key: int) -> None:
+        """Tell the online peers, and those that connect soon afterwards."""
+        if self._replica:
+            fix, now_s = ForwardedFix(_get_item_id(server_name, address), fix_key), self._get_time_s()
+            self._replica.leases.retain_fix(fix, now_s)
+            self._replica.leases.announce_fix(fix, now_s)
+
+
+def _get_item_id(server_name: str, address: bytes) -> bytes:
+    return sha256(server_name.encode() + address).digest()
+
 
 def _describe_fix(server_name: str, position: Position) -> ForwardedFix:
-    return ForwardedFix(
-        sha256(server_name.encode() + position.address).digest(), max(int(position.fixed_at_s), 0)
-    )
+    return ForwardedFix(_get_item_id(server_name, position.address), max(int(position.fixed_at_s), 0))
 
 
 class MemberPositions:
@@ -67,6 +86,7 @@ class MemberPositions:
     def __init__(self, context: MessagingContext) -> None:
         self._context = context
         self._positions: dict[bytes, tuple[Member, Position]] = {}
+        self.fix_keys: dict[bytes, int] = {}  # By address: the order key of the last read position.
         self._row_id = self._roster_number = 0
 
     def read_positions(self) -> dict[bytes, tuple[Member, Position]]:
@@ -79,6 +99,7 @@ class MemberPositions:
         for position in list_newest_positions(context.store, self._row_id):
             if member := context.find_member(position.address):
                 self._positions[position.address] = member, position
+                self.fix_keys[position.address] = get_newest_fix_key(context.store, position.address)
         self._row_id = newest_messages[0].row_id if newest_messages else 0
         return self._positions
 

@@ -5,6 +5,7 @@ from dataclasses import replace
 from typing import NamedTuple
 
 from ridgemesh.crypto.roster import Roster
+from ridgemesh.messaging.delivery.records import ORDER_KEY_COUNT
 from ridgemesh.messaging.model import Location
 from ridgemesh.messaging.store.checksums import format_checked_columns
 from ridgemesh.messaging.store.messages import MessageStore, verify_row
@@ -79,6 +80,15 @@ def find_newest_fix_times_s(store: MessageStore, sender: bytes) -> tuple[float, 
     )
     rows = store.execute_statement(query, sender)
     return (rows[0][0], rows[0][1]) if rows else None
+
+
+def get_newest_fix_key(store: MessageStore, sender: bytes) -> int:
+    """Return the order key that `sender` gave its newest fix, without the epoch that this node adds."""
+    query = (
+        "SELECT fix_order_key FROM contacts CROSS JOIN inbox ON row_id = position_row_id WHERE address = ?"
+    )
+    rows = store.execute_statement(query, sender)
+    return int(rows[0][0]) % ORDER_KEY_COUNT if rows else 0
 
 
 def find_last_sent_fix(store: MessageStore) -> SentFix | None:
