@@ -11,4 +11,4 @@ An operator who cleared the destination would have installed the incomplete orig
 
 **Test.** `test_repetition_of_an_interrupted_installation_names_the_copy_to_keep` in `tests/provisioning/test_installation.py`.
 
-**Remainder.** If the kill follows the deletion of `identity.key`, a repetition says that the member is already installed, and the original's other files stay in the district directory, `district.key` among them. Delete them by hand.
+[21.53](bug-21-53-installation-and-links.md) has three later corrections.

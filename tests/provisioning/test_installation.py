@@ -1,5 +1,6 @@
 """The commands that keep devices' secrets out of the district directory and its backups."""
 
+import os
 import shutil
 from pathlib import Path
 
@@ -130,3 +131,33 @@ def test_repetition_of_an_interrupted_installation_names_the_copy_to_keep(nodes_
     assert read_tree() == expected_files
     Path("usb/base/config.toml").unlink()
     assert "their files differ" in run_line("district install d base --to usb", expected_status=2)
+
+
+def test_installation_into_the_same_directory_does_not_advise_a_deletion(nodes_directory):
+    nodes_directory.rename("usb")
+    nodes_directory.symlink_to(Path("usb").resolve())
+    output = run_line("district install d base --to usb", expected_status=2)
+    assert "are the same directory" in output and "delete" not in output
+
+
+def test_installation_refuses_a_linked_state_directory(nodes_directory):
+    Path("disk").mkdir()
+    Path("disk/messages.sqlite").write_bytes(b"messages")
+    (nodes_directory / "base/state").symlink_to(Path("disk").resolve())
+    expected_files = read_tree()
+    assert "state is a symbolic link" in run_line("district install d base --to usb", expected_status=2)
+    assert read_tree() == expected_files
+
+
+def test_installation_deletes_the_identity_key_last(nodes_directory, monkeypatch):
+    directory, unlink, remaining_names = nodes_directory / "base", os.unlink, []
+    (directory / "state").mkdir()
+    (directory / "state/messages.sqlite").write_bytes(b"messages")
+
+    def record_remaining_names(path, **options):
+        remaining_names.append(os.listdir(directory))
+        unlink(path, **options)
+
+    monkeypatch.setattr(os, "unlink", record_remaining_names)
+    run_line("district install d base --to usb")
+    assert remaining_names[-1] == ["identity.key"]

@@ -50,7 +50,10 @@ def install_node(layout: DistrictLayout, directory: Path, parent_directory: Path
     """Move `directory` into `parent_directory`. It is deleted only after its copy is durable."""
     destination = parent_directory / directory.name
     _check_outside_district(layout, destination)
+    if os.path.realpath(destination) == os.path.realpath(directory):
+        raise InputError(f"{destination} and {directory} are the same directory; choose another destination")
     with lock_directory(directory):
+        _check_links(directory)
         paths = [path for path in directory.rglob("*") if path.is_file()]
         _check_previous_copy(directory, paths, destination)
         _copy_files(directory, paths, destination)
@@ -84,6 +87,16 @@ def _check_outside_district(layout: DistrictLayout, destination: Path) -> None:
         raise InputError(f"{destination} is inside the district directory {layout.directory}")
 
 
+def _check_links(directory: Path) -> None:
+    """`Path.rglob` does not enter a linked directory, so the copy would lack its files."""
+    for path in directory.rglob("*"):
+        if path.is_symlink() and not path.is_file():
+            raise InputError(
+                f"{path} is a symbolic link to {path.readlink()}, which would not be moved; "
+                "replace the link with its target"
+            )
+
+
 def _has_copy(path: Path, directory: Path, destination: Path) -> bool:
     with suppress(OSError):
         return path.read_bytes() == (destination / path.relative_to(directory)).read_bytes()
@@ -112,6 +125,14 @@ def _copy_files(directory: Path, paths: Sequence[Path], destination: Path) -> No
 
 
 def _remove_directory(directory: Path) -> None:
+    """Delete the identity key last, because only that identifies the remainder after an interruption."""
     with convert_storage_errors(f"remove {directory}"):
+        if directory.is_symlink():
+            raise OSError("it is a symbolic link")
+        for path in set(directory.iterdir()) - {NodeLayout(directory).identity_key}:
+            if path.is_dir() and not path.is_symlink():
+                shutil.rmtree(path)
+            else:
+                path.unlink()
         shutil.rmtree(directory)
         sync_directory(directory.parent)
