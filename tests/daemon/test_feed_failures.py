@@ -556,6 +556,23 @@ def test_standby_that_was_off_gives_caltopo_no_older_fix(monkeypatch, is_peer_on
     assert latitudes + list_reported_latitudes(create_feed(spare), True) == [46.6]
 
 
+@pytest.mark.parametrize("delay_s", [20, mark_known_issue(0, reason="a private fix waits for no peer")])
+def test_restarted_feed_repeats_no_private_fix_that_a_peer_has_superseded(monkeypatch, delay_s):
+    simulation = create_command_district()
+    (base, spare), handheld = simulation.coordinators, simulation.handhelds[0]
+    monkeypatch.setattr(time, "time", base.host.get_utc_s)
+    mock_caltopo_server(monkeypatch, time.time)
+    latitudes = []
+    for node, lat in (spare, 46.5), (base, 46.6):
+        submit_message(handheld, node.address, Location(lat, 7.8))
+        simulation.advance_time(10)
+        latitudes += list_reported_latitudes(create_feed(node), node is base)
+    simulation.stop_node(spare.name)
+    simulation.start_node(spare.name)
+    simulation.advance_time(delay_s)  # The real feed starts with its node.
+    assert latitudes + list_reported_latitudes(create_feed(spare), False) == [46.5, 46.6]
+
+
 def count_reports(feed, attempt_count=1):
     for _ in range(attempt_count):
         feed._arbiter = create_arbiter(Mock(side_effect=[True, ConnectionResetError]))

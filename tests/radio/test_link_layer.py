@@ -279,3 +279,17 @@ def test_emergency_waits_only_for_the_round_trip_packet_of_its_own_link(is_same_
         enqueue_packet(link, packet, is_upward=True)
     held_parts = [part for part in parts if part not in list_sendable_packets(link)]
     assert len(held_parts) == is_same_link
+
+
+ROUND_TRIP_STAYS_ROUTINE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a queued round-trip packet keeps its priority"
+)
+
+
+@pytest.mark.parametrize("is_emergency", [True, pytest.param(False, marks=ROUND_TRIP_STAYS_ROUTINE)])
+def test_emergency_behind_a_queued_handshake_may_use_the_airtime_reserve(is_emergency):
+    link, prefix = create_link(), bytes(PREFIX_BYTES)
+    for context, has_priority in (Context.LINK_RTT, is_emergency), (Context.NONE, True):
+        packet = create_outbound_packet(FIRST_HANDHELD, LinkData(prefix, context, bytes(64)), has_priority)
+        enqueue_packet(link, packet, is_upward=True)
+    assert link.emergency_due_s < math.inf
