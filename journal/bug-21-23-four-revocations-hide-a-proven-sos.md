@@ -1,0 +1,13 @@
+# 21.23: after four separate revocations, a new coordinator misses an SOS that a revoked one has proven
+
+**Found by** the tester of keys, a model, on real processes.
+
+**Symptom.** A coordinator proved an SOS and went off. Four commands revoked four coordinators, and another started with an empty log. With the sender off, it showed no SOS in 240 s, although a gateway had the copy; so did release 0.5.0.
+With the sender on, it took 241 and 362 s after a restart of the gateway, and over 480 s without one. After one command for all four, it took 6 to 7 s.
+
+**Cause.** A coordinator reads gateways' copies and envelopes under four generations of the command key, and each command starts one. It rejects the sender's repetitions, which are not in the outbox, and so did not count as a pending emergency.
+
+**Open.** With the sender off, the SOS is lost unless a coordinator that has it returns. With the sender on, it can miss the promised 3 minutes.
+Reading copies under more keys was not tried: it would accept an SOS that a coordinator revoked longer ago has forged. One `district revoke` for all coordinators avoids the bug.
+
+**Test.** `test_gateway_copy_of_an_sos_after_separate_revocations` and `test_repeated_sos_is_on_time_after_separate_revocations`, simulated, in `tests/provisioning/test_outdated_handheld.py`, are expected failures. Their controls have three revocations.
