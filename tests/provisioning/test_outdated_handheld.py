@@ -194,7 +194,6 @@ def add_replacement_coordinator(simulation):
     boot_as(base, identity, replace(membership, short_address=short_address))
 
 
-@REQUESTS_ARE_SPREAD
 @pytest.mark.parametrize("is_sos_first", [False, True])
 def test_sos_after_the_only_coordinator_is_replaced(monkeypatch, is_sos_first):
     simulation = revoke_only_coordinator(monkeypatch)

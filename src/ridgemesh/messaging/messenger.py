@@ -222,6 +222,11 @@ class Messenger:
         """Return why the message is still pending, or None if it is not."""
         return self._outbox.get_pending_reason(message_id)
 
+    def is_emergency_awaiting_coordinator(self) -> bool:
+        """Return whether an emergency to `command` is pending while the roster has no coordinator."""
+        is_pending = self._outbox.has_pending_emergency(COMMAND_RECIPIENT)
+        return is_pending and self._members.find_destination(COMMAND_RECIPIENT) is None
+
     def receive_member_packet(self, packet: Packet, now_s: float) -> None:
         """Handle a MESSAGE, PROOF or GROUP packet."""
         with self._count_errors():

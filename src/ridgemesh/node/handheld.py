@@ -91,6 +91,8 @@ class HandheldNode(RadioNode, EndpointNode):
 
     def handle_timer(self, now_s: float) -> None:
         self.messenger.handle_timer(now_s)
+        if self.messenger.is_emergency_awaiting_coordinator():  # The outbox polls it, so this timer repeats.
+            self._radio_updates.handle_missing_coordinator(now_s)
         super().handle_timer(now_s)
         # The first announce follows the first update, which saves the gateway's request for it.
         radio = self.radio

@@ -234,6 +234,11 @@ class RadioDistributor:
         self._urgent_until_s = now_s + _EMERGENCY_URGENCY_S * self._time_scale
         self.handle_unknown_member(now_s)
 
+    def handle_missing_coordinator(self, now_s: float) -> None:
+        """Fetch a newer roster at once, if a neighbor has one, because an emergency has no recipient."""
+        if self._newest_version[0] > self._membership.roster.number:
+            self.handle_unknown_member(now_s)
+
     def handle_broadcast(self, now_s: float) -> None:
         self._previewer.handle_broadcast(now_s)
         self._update_due_time()
