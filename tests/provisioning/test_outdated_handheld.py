@@ -165,7 +165,6 @@ def test_repeated_sos_is_on_time_after_separate_revocations(monkeypatch, revocat
     assert count_alerts(simulation.coordinators[0]) == 3
 
 
-@REQUESTS_ARE_SPREAD
 def test_rejected_repetition_of_an_sos_expedites_the_update(monkeypatch):
     simulation = revoke_provers(monkeypatch, 4)
     simulation.advance_time(2 * OPEN_INTERVAL_S + 20)  # The first repetition is rejected.

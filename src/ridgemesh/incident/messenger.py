@@ -89,6 +89,9 @@ class IncidentMessenger(Messenger):
         self._handover.handle_timer(now_s)
         super()._handle_delivery_timers(now_s)
 
+    def _has_active_emergency(self) -> bool:
+        return super()._has_active_emergency() or self._sos_repeater.has_open_alert()
+
     def _handle_fragment_status(self, sender: Member, status: FragmentStatusRecord, now_s: float) -> None:
         self._handover.receive_status(sender, status, now_s)
 

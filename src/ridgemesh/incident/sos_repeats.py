@@ -154,6 +154,10 @@ class SosRepeater:
             for packet in self._members.create_repetition(recipient, self._create_end_record(end), 0):
                 self._context.offer_packet(packet, now_s)
 
+    def has_open_alert(self) -> bool:
+        """Return whether this node repeats an SOS that is neither acknowledged nor ended."""
+        return any(not (alert.is_acknowledged or alert.has_ended) for alert in self._alerts.values())
+
     def handle_route_change(self, now_s: float) -> None:
         """Repeat the newest open alerts soon, because the gateway may have restarted and lost its copies."""
         alerts = [alert for alert in self._alerts.values() if not (alert.is_acknowledged or alert.has_ended)]

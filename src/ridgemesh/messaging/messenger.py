@@ -81,7 +81,7 @@ class Messenger:
         self._damage_counts = {
             name: self.store.get_counter(name) for name in (RECOVERY_COUNTER, LOST_MESSAGE_COUNTER)
         }
-        # The rejections by coordinators that arrived while an emergency to `command` was pending.
+        # The rejections by coordinators that arrived while `_has_active_emergency()` was true.
         self.emergency_rejection_count = 0
         self._rejected_count = 0
         self._refused_count = 0
@@ -328,7 +328,7 @@ class Messenger:
             if record.id_prefix.startswith(PRESENCE_PREFIX):
                 self._outbox.end_backoff(sender.address, now_s)
             if record == REJECTION and sender.role is Role.COORDINATOR:
-                self.emergency_rejection_count += self._outbox.has_pending_emergency(COMMAND_RECIPIENT)
+                self.emergency_rejection_count += self._has_active_emergency()
             self._members.receive_fragment_status(sender, record, now_s)
             self._handle_fragment_status(sender, record, now_s)
         elif isinstance(record, OrderStatusRecord):
@@ -345,6 +345,10 @@ class Messenger:
         self._outsiders.handle_timer(now_s)
         self._outbox.handle_timer(now_s)
         self._presence.handle_timer(now_s)
+
+    def _has_active_emergency(self) -> bool:
+        """Return whether a coordinator's rejection may concern an emergency. A subclass may extend it."""
+        return self._outbox.has_pending_emergency(COMMAND_RECIPIENT)
 
     def _handle_sent_notice(self, notice: Notice, now_s: float) -> None:
         """Called after the commit of `send_notice`. A subclass may override it."""
