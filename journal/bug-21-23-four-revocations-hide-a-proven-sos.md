@@ -12,10 +12,10 @@ With the sender on, it took 241 and 362 s after a restart of the gateway, and ov
 | Time until the new coordinator has every SOS, with the senders on | Runs | Before | After |
 | --- | --- | --- | --- |
 | Real processes, with a restart of the gateway | 2 | 241 and 362 s | 137 and 148 s |
-| Real processes, without one | 1 before, 2 after | over 480 s | 232 and 239 s |
+| Real processes, without one | 1 before, 5 after | over 480 s | 226 to 257 s |
 | Simulated, three handhelds beside gateways | 10 | 540 to 990 s | 175 to 205 s |
 
-One further run on real processes had no result: the routine text of its set-up, before any SOS or revocation, was not delivered in 240 s. The script keeps no logs, and the cause is unknown.
+One further run on real processes had no result: the routine text of its set-up, before any SOS or revocation, was not delivered in 240 s. The script keeps no logs, and the cause is unknown; 18 repeats of the set-up passed.
 
 **Open.** With the sender off, the SOS is lost unless a coordinator that has it returns. With the sender on, it can miss the promised 3 minutes.
 Reading copies under more keys was not tried: it would accept an SOS that a coordinator revoked longer ago has forged. One `district revoke` for all coordinators avoids the bug.
