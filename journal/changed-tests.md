@@ -219,3 +219,5 @@ In ten further runs of the hub test, the longest wait took 68 of its 120 s. Thes
 
 These statements in `feeds.md` became weaker, for behavior that was already so.
 The TAK feed needs a correct clock, and its SOS does not follow a standby coordinator's private fixes. A slow clock can let an old fix through to CalTopo.
+
+After that review, existing tests changed only by optional parameters of three helpers, by moving two more to module level, and by a further parameter of `send_report`. No assertion changed. The model that merged those changes, and wrote none of them, checked that.
