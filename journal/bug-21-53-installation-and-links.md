@@ -10,5 +10,5 @@
 
 **Cost.** A linked `state` must be replaced by its target first.
 
-**Test.** The last three tests in `tests/provisioning/test_installation.py`. Each fails without its fix.
+**Test.** `test_installation_into_the_same_directory_does_not_advise_a_deletion` and the two tests after it, in `tests/provisioning/test_installation.py`. Each fails without its fix.
 On real processes, the finder's script passes for the same directory, and stops at the refusal for a linked `state`. A kill at each of the seven deletions left a remainder that the repetition recognized.

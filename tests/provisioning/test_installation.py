@@ -161,3 +161,21 @@ def test_installation_deletes_the_identity_key_last(nodes_directory, monkeypatch
     monkeypatch.setattr(os, "unlink", record_remaining_names)
     run_line("district install d base --to usb")
     assert remaining_names[-1] == ["identity.key"]
+
+
+def test_installation_into_the_linked_original_deletes_nothing(nodes_directory):
+    nodes_directory.rename("disk")
+    nodes_directory.symlink_to(Path("disk").resolve())
+    assert "is inside" in run_line("district install d base --to disk/base", expected_status=2)
+    assert Path("disk/base/identity.key").exists()
+
+
+def test_links_to_the_original_are_not_taken_for_a_copy(nodes_directory):
+    shutil.copytree((nodes_directory / "base").resolve(), "usb/base", copy_function=os.symlink)
+    assert "delete" not in run_line("district install d base --to usb", expected_status=2)
+
+
+def test_secrets_are_kept_if_the_state_is_a_dangling_link(nodes_directory):
+    (nodes_directory / "base/state").symlink_to("unmounted/state")
+    assert "a node has run" in run_line("district remove-secrets d base", expected_status=2)
+    assert (nodes_directory / "base/identity.key").exists()

@@ -15,6 +15,7 @@ from ridgemesh.incident.sos import SosService
 from ridgemesh.incident.sos_repeats import OPEN_INTERVAL_S
 from ridgemesh.messaging.model import COMMAND_RECIPIENT
 from ridgemesh.testbed.sim.authority import publish_changes, publish_roster, sign_changes
+from ridgemesh.testbed.sim.flash import SimulatedFlash
 
 ADDITIONS_ARE_ORDERED = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="a handheld applies additions only in their order"
@@ -213,3 +214,27 @@ def test_missing_coordinator_expedites_no_update_without_an_emergency(monkeypatc
     add_replacement_coordinator(simulation)
     simulation.advance_time(90)
     assert not all(h.node.messenger.context.list_other_coordinators() for h in simulation.handhelds)
+
+
+@pytest.mark.parametrize("is_flash_lost", [False, True])
+def test_proven_sos_reaches_the_replacement_of_the_only_coordinator(monkeypatch, is_flash_lost):
+    simulation = create_district(links=None, handheld_count=3, coordinator_count=2)
+    (base, prover), (gateway,) = simulation.coordinators, simulation.gateways
+    simulation.crash_node(base)  # The replacement uses its computer, which has no alerts.
+    for handheld in simulation.handhelds:
+        send_sos(handheld)
+    simulation.wait_until(lambda: count_alerts(prover) == 3)
+    simulation.advance_time(60)
+    simulation.crash_node(prover)
+    for coordinator in base, prover:
+        revoke_node(simulation, coordinator, gateway)
+    simulation.advance_time(120)
+    spread_requests(monkeypatch)
+    simulation.crash_node(gateway)
+    if is_flash_lost:
+        gateway.host.flash = SimulatedFlash()
+    simulation.restart_node(gateway)
+    simulation.advance_time(100)
+    add_replacement_coordinator(simulation)
+    simulation.advance_time(180)
+    assert count_alerts(base) == 3

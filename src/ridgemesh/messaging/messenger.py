@@ -223,9 +223,8 @@ class Messenger:
         return self._outbox.get_pending_reason(message_id)
 
     def is_emergency_awaiting_coordinator(self) -> bool:
-        """Return whether an emergency to `command` is pending while the roster has no coordinator."""
-        is_pending = self._outbox.has_pending_emergency(COMMAND_RECIPIENT)
-        return is_pending and self._members.find_destination(COMMAND_RECIPIENT) is None
+        """Return whether an emergency is pending or open while the roster has no coordinator."""
+        return self._has_active_emergency() and self._members.find_destination(COMMAND_RECIPIENT) is None
 
     def receive_member_packet(self, packet: Packet, now_s: float) -> None:
         """Handle a MESSAGE, PROOF or GROUP packet."""
@@ -347,7 +346,7 @@ class Messenger:
         self._presence.handle_timer(now_s)
 
     def _has_active_emergency(self) -> bool:
-        """Return whether a coordinator's rejection may concern an emergency. A subclass may extend it."""
+        """Return whether an emergency still needs a coordinator. A subclass may extend it."""
         return self._outbox.has_pending_emergency(COMMAND_RECIPIENT)
 
     def _handle_sent_notice(self, notice: Notice, now_s: float) -> None:

@@ -42,7 +42,7 @@ def list_obsolete_directories(district: District) -> list[Path]:
     return [
         directory
         for directory, address in index_node_directories(district.layout).items()
-        if not (district.roster.find_member(address) or NodeLayout(directory).state_directory.exists())
+        if not (district.roster.find_member(address) or _has_state(directory))
     ]
 
 
@@ -50,8 +50,7 @@ def install_node(layout: DistrictLayout, directory: Path, parent_directory: Path
     """Move `directory` into `parent_directory`. It is deleted only after its copy is durable."""
     destination = parent_directory / directory.name
     _check_outside_district(layout, destination)
-    if os.path.realpath(destination) == os.path.realpath(directory):
-        raise InputError(f"{destination} and {directory} are the same directory; choose another destination")
+    _check_outside_original(directory, destination)
     with lock_directory(directory):
         _check_links(directory)
         paths = [path for path in directory.rglob("*") if path.is_file()]
@@ -64,7 +63,7 @@ def install_node(layout: DistrictLayout, directory: Path, parent_directory: Path
 def remove_node_directories(directories: Sequence[Path]) -> None:
     """Delete the originals of directories that were copied to their devices by hand."""
     for directory in directories:
-        if NodeLayout(directory).state_directory.exists():
+        if _has_state(directory):
             raise InputError(
                 f"a node has run in {directory}, which may hold its only keys and messages; "
                 "move it with `ridgemesh district install`"
@@ -87,6 +86,15 @@ def _check_outside_district(layout: DistrictLayout, destination: Path) -> None:
         raise InputError(f"{destination} is inside the district directory {layout.directory}")
 
 
+def _check_outside_original(directory: Path, destination: Path) -> None:
+    """Compare inodes, because a link or a bind mount gives the original a second path."""
+    for path in destination, *Path(os.path.realpath(destination)).parents:
+        with suppress(OSError):
+            if path.samefile(directory):
+                relation = "and {} are the same directory" if path is destination else "is inside {}"
+                raise InputError(f"{destination} {relation.format(directory)}; choose another destination")
+
+
 def _check_links(directory: Path) -> None:
     """`Path.rglob` does not enter a linked directory, so the copy would lack its files."""
     for path in directory.rglob("*"):
@@ -97,9 +105,15 @@ def _check_links(directory: Path) -> None:
             )
 
 
+def _has_state(directory: Path) -> bool:
+    """A dangling link counts, because its disk may only be unmounted."""
+    return os.path.lexists(NodeLayout(directory).state_directory)
+
+
 def _has_copy(path: Path, directory: Path, destination: Path) -> bool:
     with suppress(OSError):
-        return path.read_bytes() == (destination / path.relative_to(directory)).read_bytes()
+        copy_path = destination / path.relative_to(directory)
+        return not path.samefile(copy_path) and path.read_bytes() == copy_path.read_bytes()
     return False
 
 
