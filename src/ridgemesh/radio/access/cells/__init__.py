@@ -1,0 +1,1 @@
+"""Receiver-driven cells on several frequencies."""
