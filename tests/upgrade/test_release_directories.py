@@ -84,6 +84,7 @@ def test_recordings_cover_the_released_format_versions(district):
         "5c3f3af": (6, 3, 2),
         "eb9421f": (7, 3, 2),
         "b299ed3": (7, 3, 2),
+        "d6b62f8": (7, 3, 2),
     }
     assert versions == expected[district]
 
