@@ -1,13 +1,13 @@
 # Review of the tests that changed after f8f1a7b
 
 A model that wrote none of these changes read each one that removes or alters a line of a test, a rig, the testbed or a benchmark.
-The reviewer's own changes are in `bug-16-3-loosened-tests.md` and `bug-16-4-checker-excuses.md`.
+The reviewer's own changes are in `bugs/16-3-loosened-tests.md` and `bugs/16-4-checker-excuses.md`.
 
 ## Not as strict
 
 | Test | Change | Verdict |
 | --- | --- | --- |
-| `promises/test_stability.py`, bursts of emergencies | Three cases that passed became strict expected failures, including both of `sos-12` on 31 seeds. Two that failed now pass. | The bug is open (`bug-12-8-emergency-bursts.md`). The author's 60 further seeds neither show nor exclude a regression of a few seconds. |
+| `promises/test_stability.py`, bursts of emergencies | Three cases that passed became strict expected failures, including both of `sos-12` on 31 seeds. Two that failed now pass. | The bug is open (`bugs/12-8-emergency-bursts.md`). The author's 60 further seeds neither show nor exclude a regression of a few seconds. |
 
 ## Limits that follow the cost of a fix
 
@@ -110,7 +110,7 @@ Three earlier changes had no review:
 
 Every expected failure is strict. With `--runxfail`, each one outside `test_stability.py`, which is unchanged, failed on its bug's assertion in two runs with different hash seeds.
 One would have outlasted a fix: the tenth reply of `only_copy_of_a_reply` counted as a flood, also in 0.4.0. With the reviewer's nine replies it passes with 0.4.0 and fails at the seventh, so it shows a regression.
-Seed 6004 of `one_percent_can_transmit` gave a long wait as its reason, as in 0.4.0. The reviewer saw that it now reports a reply as lost in a handover. That is [a false report of the checker](bug-19-20-contact-s-retries-stop-members.md), which the reason now states.
+Seed 6004 of `one_percent_can_transmit` gave a long wait as its reason, as in 0.4.0. The reviewer saw that it now reports a reply as lost in a handover. That is [a false report of the checker](bugs/19-20-contact-s-retries-stop-members.md), which the reason now states.
 
 These statements in the documents became weaker:
 
@@ -187,7 +187,7 @@ The brief promises replies from a destination that was contacted. In the failing
 At f8f1a7b, the gateway's page already limited accepted links, and said that a path request alone is no writing to an outsider. So no promise covers the packet, and the new sentence in `promises.md` weakens none of the five.
 
 Two things are weaker than at f8f1a7b all the same. Its checker took any packet on an accepted link for a reply. And its gateway transmits all six packets of the failing exchange, as a simulation confirmed:
-the drop came with [11.6](bug-11-6-stranger-direct-rate.md). CI's log does not name the packet, so the cause of that one failure is inferred from the reproductions.
+the drop came with [11.6](bugs/11-6-stranger-direct-rate.md). CI's log does not name the packet, so the cause of that one failure is inferred from the reproductions.
 
 The reviewer planted these faults in the simulated exchange:
 

@@ -1,6 +1,6 @@
 # Recovery of a damaged database
 
-The salvage through SQL that this entry describes was later [replaced by a page reader](bug-6-2-rows-below-damaged-pages.md).
+The salvage through SQL that this entry describes was later [replaced by a page reader](bugs/6-2-rows-below-damaged-pages.md).
 
 ## Problem
 

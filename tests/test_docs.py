@@ -19,7 +19,7 @@ SOURCE_DIRECTORY = REPOSITORY / "src" / "ridgemesh"
 MANUAL_PAGES = sorted(DOCS_DIRECTORY.rglob("*.md"))
 # The changelog and the journal also name code that no longer exists.
 CURRENT_PAGES = [REPOSITORY / name for name in ("README.md", "CONTRIBUTING.md", "SECURITY.md")] + MANUAL_PAGES
-ALL_PAGES = [*CURRENT_PAGES, REPOSITORY / "CHANGELOG.md", *sorted(REPOSITORY.glob("journal/*.md"))]
+ALL_PAGES = [*CURRENT_PAGES, REPOSITORY / "CHANGELOG.md", *sorted(REPOSITORY.glob("journal/**/*.md"))]
 
 
 def find_matches(pattern, pages):

@@ -14,7 +14,7 @@ from ridgemesh.crypto.roster import Role
 
 # A stock hub rebroadcasts in ticks of 1 s after a delay of up to 0.5 s, and repeats each announce, so three
 # in two ticks can trip a client. Two intervals must exceed 3.5 s to prevent that behind a second hub.
-# 600 handhelds and 32 other nodes take 19 minutes. See journal/bug-16-1-announce-pacing.md.
+# 600 handhelds and 32 other nodes take 19 minutes. See journal/bugs/16-1-announce-pacing.md.
 SLOT_INTERVAL_S = 1.8
 
 # Two announces in one tick of a hub trip a limiter that has no earlier sample.

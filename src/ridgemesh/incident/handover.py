@@ -2,7 +2,7 @@
 
 Nobody fetches the log of a revoked coordinator. Its senders therefore query each message that it has proven,
 newest first, and send again those that `command` lacks. Their outbox rows do not change.
-journal/bug-19-112-revoked-coordinator-keeps-messages.md has the alternatives and the measurements.
+journal/bugs/19-112-revoked-coordinator-keeps-messages.md has the alternatives and the measurements.
 """
 
 import math
