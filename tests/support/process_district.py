@@ -93,7 +93,7 @@ class ProcessDistrict:
     def get(self, name, path):
         return self._request(name, "GET", path, None, 200)
 
-    def post(self, name, path, expected_status=200, **body):
+    def post(self, name, path, /, expected_status=200, **body):
         return self._request(name, "POST", path, json.dumps(body), expected_status)
 
     def _request(self, name, method, path, body, expected_status):
