@@ -12,6 +12,7 @@ from typing import Protocol
 from ridgemesh.core.lora import LoraSettings
 
 FLASH_SIZE_BYTES = 1_000_000
+FREQUENCY_COUNT_MAX = 16
 LORA_PACKET_BYTES_MAX = 255
 
 # An RNode's CSMA waits for `CSMA_IDLE_SLOT_COUNT` slots and a random number of further ones. That range
@@ -42,10 +43,24 @@ class RadioParameters:
     capture_db: float = 6
     sense_delay_s: float = 0.03
     duty_cycle_percent: float = 100
+    frequency_count: int = 1  # The district's frequencies are numbered from 0.
+    # After `ModemPort.tune_frequency`, the modem is inactive for this long. None if it cannot retune.
+    retune_s: float | None = 0.05
     # A LoRa modem's driver states the rest. They are no settings.
     lora: LoraSettings | None = None
     lora_header_bytes: int = 0  # Added by the firmware to each LoRa packet.
     csma_slot_s: float = 0  # The slot of the firmware's own CSMA, or 0 if the host controls access.
+
+    @property
+    def can_retune(self) -> bool:
+        return self.retune_s is not None
+
+    def check_frequency(self, frequency: int) -> None:
+        """Raise `ValueError` unless the modem can be tuned to `frequency`."""
+        if not 0 <= frequency < self.frequency_count:
+            raise ValueError(f"{frequency=} is out of range for frequency_count={self.frequency_count}")
+        if frequency and not self.can_retune:
+            raise ValueError(f"cannot tune to {frequency=}: this modem cannot retune")
 
     @property
     def is_persistence_honored(self) -> bool:
@@ -107,6 +122,14 @@ class ModemPort(Protocol):
 
     def configure_access(self, persistence: int, slot_s: float, full_duplex: bool) -> None:
         """Set KISS P (0-255), the slot time, and whether carrier sense is skipped."""
+
+    def tune_frequency(self, frequency: int) -> None:
+        """Change to `frequency` once the queued frames have left, or at once if there are none.
+
+        A frame is thus sent on the frequency that was selected when it was queued. A change stops reception,
+        carrier sense and transmission for `RadioParameters.retune_s`; selecting the current frequency does
+        nothing. The modem boots on frequency 0. `RadioParameters.check_frequency` raises for a refusal.
+        """
 
 
 class UplinkPort(Protocol):

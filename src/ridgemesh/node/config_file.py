@@ -19,6 +19,7 @@ from ridgemesh.node.config import (
 )
 from ridgemesh.node.modem_settings import (
     TNC_PARAMETERS,
+    check_frequency_count,
     get_default_duty_cycle_percent,
     parse_modem_settings,
 )
@@ -30,7 +31,7 @@ FORMAT_VERSION = 2  # Format 1 states `duty_cycle_percent = 100` even if the use
 _TYPOGRAPHIC = "\u00a0\u2018\u2019\u201c\u201d"
 
 _RADIO_FIELD_NAMES = frozenset(parameter.name for parameter in fields(RadioParameters))
-_LORA_DERIVED_NAMES = ("bitrate_bps", "preamble_s", "latency_s", "jitter_s")
+_LORA_DERIVED_NAMES = ("bitrate_bps", "preamble_s", "latency_s", "jitter_s", "frequency_count", "retune_s")
 _SETTINGS_BY_KEY = {setting.key: setting for setting in SETTINGS}
 
 
@@ -109,6 +110,8 @@ def _create_config(document: dict[str, Any]) -> NodeConfig:
     if modem := values.get("modem"):
         values["duty_cycle_percent"] = _select_duty_cycle(modem, values.get("duty_cycle_percent"), version)
     radio = replace(TNC_PARAMETERS, **{name: values.pop(name) for name in _RADIO_FIELD_NAMES & values.keys()})
+    if modem:
+        check_frequency_count(parse_modem_settings(*modem), radio)
     return NodeConfig(radio=radio, **values)
 
 

@@ -12,7 +12,7 @@ from ridgemesh.core.ports import LORA_PACKET_BYTES_MAX, RadioParameters
 
 RNODE_MTU_BYTES = 508
 # What a node assumes of a KISS TNC unless its configuration says otherwise.
-TNC_PARAMETERS = RadioParameters(latency_s=0.015, jitter_s=0.01)
+TNC_PARAMETERS = RadioParameters(latency_s=0.015, jitter_s=0.01, retune_s=None)
 
 # The European band for short-range devices, and its one sub-band that allows 10%.
 _LIMITED_BAND_HZ = range(863_000_000, 870_000_001)
@@ -93,6 +93,19 @@ def get_default_duty_cycle_percent(settings: ModemSettings) -> float | None:
     return 10 if settings.lora.frequency_hz in _TEN_PERCENT_BAND_HZ else None
 
 
+def check_frequency_count(settings: ModemSettings, radio: RadioParameters) -> None:
+    """Raise `InputError` if `radio` has several frequencies and the modem cannot change between them."""
+    if radio.frequency_count == 1:
+        return
+    prefix = f"radio.frequency_count is {radio.frequency_count}, but"
+    if settings.lora:
+        raise InputError(f"{prefix} this modem's firmware does not restart reception after a retune")
+    if not radio.can_retune:
+        raise InputError(
+            f"{prefix} a plain TNC cannot retune; set radio.retune_s if the modem has the frequency command"
+        )
+
+
 def describe_lora_modem(scheme: str, lora: LoraSettings, configured: RadioParameters) -> RadioParameters:
     """Return `configured` with the airtime, frame limit, latency and access of the firmware of `scheme`."""
     if scheme == "rnode":
@@ -108,6 +121,7 @@ def describe_lora_modem(scheme: str, lora: LoraSettings, configured: RadioParame
         preamble_s=lora.compute_preamble_s(symbol_count),
         latency_s=TNC_PARAMETERS.latency_s,
         jitter_s=TNC_PARAMETERS.jitter_s,
+        retune_s=None,  # Neither firmware restarts reception after a change of frequency.
         lora=lora,
         lora_header_bytes=header_bytes,
         csma_slot_s=slot_s,

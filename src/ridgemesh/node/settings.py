@@ -7,6 +7,7 @@ from typing import Annotated, Any, NamedTuple, get_origin
 from msgspec import Meta
 
 from ridgemesh.core.errors import InputError
+from ridgemesh.core.ports import FREQUENCY_COUNT_MAX
 from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES, Role
 from ridgemesh.node.config import (
     ENDPOINT_ROLES,
@@ -135,6 +136,18 @@ SETTINGS = (
     ),
     Setting("radio.sense_delay_s", _create_range(0.0, 60.0), "Time to detect a carrier.", RADIO_ROLES),
     Setting("radio.duty_cycle_percent", _create_range(0.1, 100.0), "Airtime limit in any hour.", RADIO_ROLES),
+    Setting(
+        "radio.frequency_count",
+        _create_range(1, FREQUENCY_COUNT_MAX),
+        "The district's frequencies. More than one requires retune_s.",
+        RADIO_ROLES,
+    ),
+    Setting(
+        "radio.retune_s",
+        _create_range(0.0, 60.0),
+        "Duration of a retune, only for a KISS modem with the frequency command.",
+        RADIO_ROLES,
+    ),
     Setting(
         "backbone.hubs",
         list[_Line],

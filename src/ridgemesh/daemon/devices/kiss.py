@@ -20,6 +20,7 @@ class KissCommand(IntEnum):
     HARDWARE = 0x06
     READY = 0x0F
     SIGNAL_REPORT = 0x24
+    FREQUENCY = 0x2F  # Our own extension: one byte, the number of a frequency.
 
 
 def encode_kiss_frame(command: int, data: bytes) -> bytes:

@@ -43,7 +43,7 @@ class KissModem:
         self._mtu_bytes = parameters.mtu_bytes
         self._driver = driver
         self._writer: asyncio.StreamWriter | None = None
-        self._access_commands = b""
+        self._access_commands = self._frequency_command = b""
         self._margin_db: float | None = None
         self.readings: dict[str, float] = {}  # What the device has reported on this connection.
 
@@ -73,6 +73,12 @@ class KissModem:
         )
         self._write_bytes(self._access_commands)
 
+    def tune_frequency(self, frequency: int) -> None:
+        self.parameters.check_frequency(frequency)
+        if frequency or self._frequency_command:  # A modem that never leaves frequency 0 gets no command.
+            self._frequency_command = encode_kiss_frame(KissCommand.FREQUENCY, bytes([frequency]))
+            self._write_bytes(self._frequency_command)
+
     async def maintain_connection(self) -> None:
         """Receive frames, and reconnect after every failure, until cancelled."""
         await self.connection.run_forever(self._serve_connection)
@@ -94,7 +100,7 @@ class KissModem:
 
     async def _prepare_device(self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
         """Restore the modem's state on a new connection, or raise `OSError`."""
-        writer.write(self._access_commands)
+        writer.write(self._access_commands + self._frequency_command)
 
     async def _serve_connection(self) -> None:
         reader, writer = await self._open_streams()

@@ -4,11 +4,13 @@ import asyncio
 import logging
 import math
 from contextlib import ExitStack
+from dataclasses import replace
 from functools import partial
 from itertools import combinations
 from pathlib import Path
 from random import Random
 
+from ridgemesh.core.ports import FREQUENCY_COUNT_MAX, RadioParameters
 from ridgemesh.node.config import ModemAddress
 from ridgemesh.node.files import convert_storage_errors
 from ridgemesh.node.modem_settings import TNC_PARAMETERS
@@ -22,6 +24,9 @@ MODEM_COUNT = 64
 LINK_MARGIN_DB = 20
 LINK_LOSS = 0.01
 
+_PARAMETERS = replace(
+    TNC_PARAMETERS, frequency_count=FREQUENCY_COUNT_MAX, retune_s=RadioParameters().retune_s
+)
 _logger = logging.getLogger(__name__)
 
 
@@ -39,7 +44,7 @@ def _create_modems(
     links = [RadioLink(a, b, LINK_MARGIN_DB, LINK_LOSS) for a, b in combinations(names, 2)]
     scheduler = RealTimeScheduler(math.inf)
     medium = Medium(
-        describe_modem(modem, TNC_PARAMETERS),
+        describe_modem(modem, _PARAMETERS),
         names,
         links,
         scheduler,

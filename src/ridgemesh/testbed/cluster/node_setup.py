@@ -1,6 +1,7 @@
 """The directory from which a scenario's node runs as a real process."""
 
 from collections.abc import Sequence
+from dataclasses import replace
 from pathlib import Path
 
 from ridgemesh.node.config import ModemAddress, NodeConfig, TcpAddress
@@ -23,7 +24,7 @@ def provision_scenario_node(
     config = NodeConfig(
         scenario.roles[name],
         modem_address,
-        scenario.radio,
+        scenario.radio if scenario.radio.can_retune else replace(scenario.radio, frequency_count=1),
         tuple(hub_addresses),
         listen=listen_address,
         state_budget_bytes=scenario.state_budget_bytes,

@@ -72,6 +72,8 @@ class RadioTimeCounter:
         measured_share = (end_s - start_s) / scenario.radio.get_airtime_s(len(frame))
         for name in self._totals_by_name.keys() & {sender, *outcomes}:
             totals, outcome = self._totals_by_name[name], outcomes.get(name)
+            if outcome == "off_frequency":
+                continue
             totals.add_busy_interval(start_s, end_s)
             if outcome == "link_loss":
                 totals.times_s[outcome] += end_s - start_s

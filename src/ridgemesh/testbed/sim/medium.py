@@ -1,6 +1,6 @@
-"""The radio model: one shared half-duplex channel and a KISS modem for each radio node.
+"""The radio model: shared frequencies, and one half-duplex KISS modem for each radio node.
 
-docs/reference/radio-model.md states its five rules and how fading changes them.
+docs/reference/radio-model.md states its five rules, and how fading and several frequencies change them.
 Every capacity figure rests on them.
 """
 
@@ -20,6 +20,7 @@ from ridgemesh.testbed.sim.scheduler import Scheduler
 
 DEFAULT_PERSISTENCE = 63
 DEFAULT_SLOT_S = 0.1
+FREQUENCY_REJECTION_DB = 40  # A frame interferes this much less with one on another frequency.
 
 # Margins are decimal fractions, so a difference of exactly `capture_db` is subject to rounding.
 _MARGIN_TOLERANCE_DB = 1e-9
@@ -61,7 +62,8 @@ _Path = tuple[float, float, Shadowing | None]  # The margin, loss and slow offse
 class Signal:
     """One transmission as it arrives at one linked modem."""
 
-    sensed_at_s: float
+    frequency: int
+    sensed_at_s: float  # Infinite if the modem has not been tuned to `frequency` since the frame's start.
     end_s: float
     level_db: float  # The margin, with the slow offset and `frame_offset_db`.
     frame_offset_db: float
@@ -81,7 +83,8 @@ class SimulatedModem:
     """A modem, initially powered off. It implements `ModemPort`.
 
     `counters` holds the outcome of each frame that reached it (`received`, `collision`, `half_duplex`,
-    `link_loss`, `powered_off`) or that its host submitted (`transmitted`, `oversized`, `queue_full`).
+    `link_loss`, `powered_off`, `off_frequency`) or that its host submitted (`transmitted`, `oversized`,
+    `queue_full`).
     """
 
     is_connected = True
@@ -94,13 +97,16 @@ class SimulatedModem:
         self.persistence = DEFAULT_PERSISTENCE
         self.slot_s = DEFAULT_SLOT_S
         self.full_duplex = False
+        self.frequency = 0
         self.links: dict[SimulatedModem, _Path] = {}
         self.counters: defaultdict[str, int] = defaultdict(int)
         self._medium = medium
         self._scheduler = medium.scheduler
         self._parameters = medium.parameters
         self._host: ModemHost | None = None
-        self._queue: deque[bytes] = deque()  # Includes the frame on the air.
+        self._queue: deque[tuple[bytes, int]] = deque()  # With frequencies. Includes the frame on the air.
+        self._selected_frequency = 0  # The host's latest choice, which applies after `_queue`.
+        self._retune_end_s = -math.inf
         self._transmission: Transmission | None = None
         self._signals: list[Signal] = []
         self._is_deferring = False
@@ -109,14 +115,19 @@ class SimulatedModem:
 
     def power_on(self, host: ModemHost) -> None:
         self._host = host
+        if self.frequency:
+            self._start_retune(0, 0)
 
     def power_off(self) -> None:
         """Cut off any transmission and discard queued frames and settings."""
         self._host = None
         self._power_cycle_count += 1
         self._is_deferring = False
-        self._medium.record_discarded_frames(self.name, list(self._queue)[bool(self._transmission) :])
+        frames = [frame for frame, _ in self._queue]
+        self._medium.record_discarded_frames(self.name, frames[bool(self._transmission) :])
         self._queue.clear()
+        self._selected_frequency = 0
+        self._retune_end_s = min(self._retune_end_s, self._scheduler.now_s)
         self.configure_access(DEFAULT_PERSISTENCE, DEFAULT_SLOT_S, False)
         for signal in self._signals:
             signal.failure = "powered_off"
@@ -141,20 +152,41 @@ class SimulatedModem:
         elif len(self._queue) >= self.queue_frames_max:
             self.counters["queue_full"] += 1
         else:
-            self._queue.append(bytes(frame))
+            self._queue.append((bytes(frame), self._selected_frequency))
             if len(self._queue) == 1:
                 fading = self._medium.fading
                 self._schedule_access(
                     self._medium.random.random() * fading.transmit_jitter_s if fading else 0
                 )
 
+    def tune_frequency(self, frequency: int) -> None:
+        self._parameters.check_frequency(frequency)
+        if frequency and self._medium.is_plain_tnc:
+            raise ValueError(f"cannot tune to {frequency=}: a plain TNC cannot retune")
+        if self._host is not None:
+            self._selected_frequency = frequency
+            if not self._queue:
+                self._apply_frequency(frequency)
+
+    def _apply_frequency(self, frequency: int) -> None:
+        if frequency != self.frequency:
+            assert self._parameters.retune_s is not None
+            self._start_retune(frequency, self._parameters.retune_s)
+
+    def _start_retune(self, frequency: int, duration_s: float) -> None:
+        now_s = self._scheduler.now_s
+        self.frequency, self._retune_end_s = frequency, now_s + duration_s
+        for signal in self._signals:
+            if signal.end_s > now_s:
+                signal.sensed_at_s, signal.failure = math.inf, signal.failure or "off_frequency"
+        self._medium.record_tuning(self.name, frequency)
+
     def _is_channel_busy(self, now_s: float) -> bool:
         return any(signal.sensed_at_s <= now_s < signal.end_s for signal in self._signals)
 
     def _schedule_access(self, delay_s: float) -> None:
-        self._scheduler.call_at(
-            self._scheduler.now_s + delay_s, self._handle_access_timer, self._power_cycle_count
-        )
+        due_s = max(self._scheduler.now_s + delay_s, self._retune_end_s)
+        self._scheduler.call_at(due_s, self._handle_access_timer, self._power_cycle_count)
 
     def _resume_access(self) -> None:
         if self._is_deferring:
@@ -174,7 +206,7 @@ class SimulatedModem:
             self._schedule_access(self.slot_s)
 
     def _start_transmission(self, now_s: float) -> None:
-        frame = self._queue[0]
+        frame = self._queue[0][0]
         transmission = Transmission(frame, now_s, now_s + self._parameters.get_airtime_s(len(frame)))
         self._transmission = transmission
         for signal in self._signals:
@@ -190,15 +222,19 @@ class SimulatedModem:
     ) -> None:
         """Add the frame's signal at each neighbor. Those in `previous_signals` keep their frame offset."""
         now_s, start_s, end_s = self._scheduler.now_s, transmission.start_s, transmission.end_s
-        sensed_at_s = start_s + self._parameters.sense_delay_s
+        frequency, sense_delay_s = self.frequency, self._parameters.sense_delay_s
         draw_frame_offset_db = self._medium.draw_frame_offset_db
         for receiver, (margin_db, loss, shadowing) in self.links.items():
             if shadowing is not None:
                 margin_db += shadowing.get_offset_db(start_s)
                 loss = compute_loss(margin_db)
+            is_tuned = receiver.frequency == frequency and receiver._retune_end_s <= start_s
+            sensed_at_s = start_s + sense_delay_s if is_tuned else math.inf
             failure = None
             if receiver._host is None:
                 failure = "powered_off"
+            elif not is_tuned:
+                failure = "off_frequency"
             elif receiver._transmission is not None and receiver._transmission.end_s > now_s:
                 failure = "half_duplex"
             offset_db = (
@@ -206,7 +242,7 @@ class SimulatedModem:
                 if receiver in previous_signals
                 else draw_frame_offset_db()
             )
-            signal = Signal(sensed_at_s, end_s, margin_db + offset_db, offset_db, loss, failure)
+            signal = Signal(frequency, sensed_at_s, end_s, margin_db + offset_db, offset_db, loss, failure)
             transmission.signals[receiver] = signal
             receiver._signals.append(signal)
             if len(receiver._signals) > 1:
@@ -217,7 +253,11 @@ class SimulatedModem:
         for signal in self._signals:
             if signal.failure or signal.end_s <= now_s:
                 continue
-            levels_db = [s.level_db for s in self._signals if s is not signal and s.end_s > now_s]
+            levels_db = [
+                s.level_db if s.frequency == signal.frequency else s.level_db - FREQUENCY_REJECTION_DB
+                for s in self._signals
+                if s is not signal and s.end_s > now_s
+            ]
             if not levels_db:
                 continue
             interference_db = max(levels_db)
@@ -255,6 +295,7 @@ class SimulatedModem:
         if self._host is None:
             return
         self._queue.popleft()
+        self._apply_frequency(self._queue[0][1] if self._queue else self._selected_frequency)
         if self._queue:
             self._schedule_access(0)
         if self.sends_ready and not self._medium.is_plain_tnc:
@@ -266,7 +307,7 @@ class SimulatedModem:
         if self._is_deferring:
             self._resume_access()
         random = self._medium.random
-        if signal.failure or random.random() < signal.loss:
+        if signal.failure or random.random() < self._compute_frame_loss(signal.loss, len(frame)):
             outcome = signal.failure or "link_loss"
             self.counters[outcome] += 1
             return outcome
@@ -279,6 +320,10 @@ class SimulatedModem:
         self._last_delivery_s = delivery_s
         self._scheduler.call_at(delivery_s, self._deliver_frame, frame, margin_db, self._power_cycle_count)
         return "received"
+
+    def _compute_frame_loss(self, link_loss: float, size_bytes: int) -> float:
+        block_bytes = self._medium.loss_block_bytes
+        return link_loss if block_bytes is None else 1 - (1 - link_loss) ** max(1, size_bytes / block_bytes)
 
     def _deliver_frame(self, frame: bytes, margin_db: float | None, power_cycle_count: int) -> None:
         if self._host is not None and power_cycle_count == self._power_cycle_count:
@@ -303,8 +348,10 @@ class Medium:
     frame ends, with the outcome at each neighbor, and then `record_signal_reports(name, frame, start_s,
     margins_db)`, with the signal report of each neighbor that decoded it.
     `record_discarded_frames(name, frames)` gets those that had not started when a modem lost its power.
-    With `is_plain_tnc`, modems send their hosts neither READY nor signal reports.
+    `record_tuning(name, frequency)` is called when a retune starts, or a boot resets the frequency.
+    With `is_plain_tnc`, modems send their hosts neither READY nor signal reports, and cannot retune.
     With `fading`, pairs that include one of `handheld_names` get `handheld_shadowing_db`.
+    With `loss_block_bytes`, a link's loss applies to each block of that size in a longer frame.
     """
 
     def __init__(
@@ -319,21 +366,25 @@ class Medium:
         is_plain_tnc: bool = False,
         fading: FadingParameters | None = None,
         handheld_names: Collection[str] = (),
+        loss_block_bytes: int | None = None,
         record_transmission: Callable[[str, bytes], None] = _ignore_frame,
         record_reception: Callable[[str, bytes], None] = _ignore_frame,
         record_discarded_frames: Callable[[str, list[bytes]], None] = _ignore_frame,
         record_outcomes: Callable[[str, bytes, float, float, dict[str, str]], None] = _ignore_frame,
         record_signal_reports: Callable[[str, bytes, float, dict[str, float]], None] = _ignore_frame,
+        record_tuning: Callable[[str, int], None] = _ignore_frame,
     ) -> None:
         self.parameters: RadioParameters = parameters
         self.scheduler: Scheduler = scheduler
         self.random = random
         self.is_plain_tnc = is_plain_tnc
+        self.loss_block_bytes = loss_block_bytes
         self.record_transmission = record_transmission
         self.record_reception = record_reception
         self.record_discarded_frames = record_discarded_frames
         self.record_outcomes = record_outcomes
         self.record_signal_reports = record_signal_reports
+        self.record_tuning = record_tuning
         self.fading = fading
         self.draw_frame_offset_db: Callable[[], float] = (
             partial(random.gauss, 0.0, fading.frame_fading_db) if fading else lambda: 0.0

@@ -115,8 +115,11 @@ class SimulatedRNodeModem(_SimulatedLoraModem):
                 max(busy_since_s - self._idle_since_s - self._idle_wait_s, 0), self._backoff_s
             )
             self._idle_since_s = self._scheduler.now_s
-        signal.loss = 1 - (1 - signal.loss) ** self._parameters.count_packets(len(frame))
         return super()._finish_reception(frame, signal, margins_db)
+
+    def _compute_frame_loss(self, link_loss: float, size_bytes: int) -> float:
+        packet_loss = 1 - (1 - link_loss) ** self._parameters.count_packets(size_bytes)
+        return max(packet_loss, super()._compute_frame_loss(link_loss, size_bytes))
 
 
 MODEM_CLASSES: dict[str, type[SimulatedModem]] = {
@@ -135,5 +138,7 @@ def describe_modem(modem: str | None, radio: RadioParameters) -> RadioParameters
     if modem is None:
         return radio
     if modem == "plain":
-        return replace(radio, latency_s=TNC_PARAMETERS.latency_s, jitter_s=TNC_PARAMETERS.jitter_s)
+        return replace(
+            radio, latency_s=TNC_PARAMETERS.latency_s, jitter_s=TNC_PARAMETERS.jitter_s, retune_s=None
+        )
     return describe_lora_modem(modem, LORA_SETTINGS, radio)
