@@ -19,11 +19,10 @@ from ridgemesh.core.radio_packet import (
 )
 from ridgemesh.crypto.roster import Role, Roster
 from ridgemesh.radio.access.congestion import CongestionControl
-from ridgemesh.radio.access.contention import ChannelAccess
-from ridgemesh.radio.access.modem import Modem
+from ridgemesh.radio.access.contention import ContentionAccess
+from ridgemesh.radio.access.interface import ChannelAccess, RadioParts
 from ridgemesh.radio.clock import MeshClock, compute_time_scale
 from ridgemesh.radio.context import RadioContext
-from ridgemesh.radio.duty_cycle import DutyCycleLimiter
 from ridgemesh.radio.fragments import fragment_packet, list_outsider_packets
 from ridgemesh.radio.link.layer import LinkLayer
 from ridgemesh.radio.link.queue import EntryState, QueueEntry, compute_digest
@@ -97,10 +96,8 @@ class RadioNetwork:
         self._peers = PeerGateways(context, self._get_relay_router(), peers, now_s) if peers else None
         self._forwarder = Forwarder(context, router, link, self._peers, self._deliver_packet)
         self._transceiver = Transceiver(context, router, link, authenticator, updates, now_s)
-        is_limited = parameters.duty_cycle_percent < 100
-        limiter = DutyCycleLimiter(parameters, lambda: link.emergency_due_s, now_s) if is_limited else None
-        self._modem = Modem(context, modem, limiter, lambda: link.emergency_due_s)
-        self._access = ChannelAccess(context, link, self._transceiver, self._modem, congestion)
+        parts = RadioParts(context, modem, router, link, self._forwarder, self._transceiver)
+        self._access: ChannelAccess = ContentionAccess(parts, congestion, now_s)
         self._parent = 0
         self._addressed_s = -math.inf
         self._uplink_emergency_s = -math.inf  # When a gateway last took an emergency for command.
@@ -369,34 +366,22 @@ class RadioNetwork:
             self._forwarder.receive_passed_frame(parse_frame(data), now_s)
 
     def receive_frame(self, data: bytes, margin_db: float | None, now_s: float) -> None:
-        parameters, router = self._context.parameters, self._router
-        airtime_s = parameters.get_airtime_s(len(data))
-        self._modem.record_reception(airtime_s)
-        frame = self._transceiver.receive_frame(data, margin_db, now_s)
+        router, frame = self._router, self._access.receive_bytes(data, margin_db, now_s)
         if frame is None:
-            return
-        if frame.update is not None:
-            self._modem.confirm_update_frame(now_s)
             return
         if frame.is_for_nearby:  # It teaches nothing. Its packets are signed, and are shown once.
             self._forwarder.receive_hops(frame, data, now_s)
             return
         if isinstance(router, RelayRouter):
-            router.beacons.record_airtime(airtime_s, now_s)
+            router.beacons.record_airtime(self._context.parameters.get_airtime_s(len(data)), now_s)
             if any(hop.is_upward and hop.next_hop == self._context.own_address for hop in frame.hops):
                 self._addressed_s = now_s
-            if self._congestion.takes_turns:
-                self._congestion.follow_interference(router.neighbors.interference, now_s)
         if frame.beacon and frame.advertisement:
             router.command_reach.observe_beacon(frame)
         router.observe_frame(frame, margin_db, now_s)
         if router.parent != self._parent:
             self._follow_parent(now_s)
-        self._access.observe_frame(frame, router.parent, now_s)
-        if frame.hops:
-            self._forwarder.receive_hops(frame, data, now_s)
-        if self._link.queue.used_bytes:
-            self._link.receive_feedback(frame, now_s - parameters.latency_s - airtime_s, now_s)
+        self._access.handle_frame(frame, data, margin_db, now_s)
         self._follow_route(now_s)
 
     def _follow_route(self, now_s: float) -> None:
@@ -427,9 +412,6 @@ class RadioNetwork:
             for entry in self._link.queue.list_entries()
         )
 
-    def _is_full(self, now_s: float) -> bool:
-        return not (self._is_handheld or self._forwarder.accepts_messages(now_s))
-
     def _follow_parent(self, now_s: float) -> None:
         if self._is_handheld:
             self._link.update_timers(now_s)
@@ -442,23 +424,16 @@ class RadioNetwork:
         self._parent = self._router.parent
 
     def handle_modem_ready(self, now_s: float) -> None:
-        self._modem.finish_frame(True)
-        self._access.handle_frame_end(now_s)
+        self._access.handle_modem_ready(now_s)
 
     def get_timer(self) -> float:
-        due_s = self._modem.timeout_s
-        if due_s == math.inf:
-            due_s = self._access.get_timer()
-            if self._modem.limiter:
-                due_s = self._modem.limiter.defer_timer(due_s)
+        due_s = self._access.get_timer()
         return min(
             due_s, self._router.timer_s, self._link.timer_s, self._peers.timer_s if self._peers else due_s
         )
 
     def handle_timer(self, now_s: float) -> None:
-        if now_s >= self._modem.timeout_s:
-            self._modem.finish_frame(False)
-            self._access.handle_frame_end(now_s)
+        self._access.check_modem(now_s)
         if now_s >= self._link.timer_s:
             self._link.handle_timer(now_s)
         if self._peers and now_s >= self._peers.timer_s:
@@ -479,12 +454,7 @@ class RadioNetwork:
         for packet in packets:
             self._forwarder.send_packets([packet], True, now_s)
             self._follow_route(now_s)
-        is_due = self._modem.timeout_s == math.inf and now_s >= self._access.get_timer()
-        if (
-            is_due
-            and (data := self._access.send_frame(self._is_full(now_s), self.is_dense, now_s))
-            and self._observe_frame
-        ):
+        if (data := self._access.send_due_frame(now_s)) and self._observe_frame:
             self._observe_frame(data, now_s)
 
     def list_neighbors(self, now_s: float) -> list[dict[str, Any]]:
@@ -517,8 +487,7 @@ class RadioNetwork:
             "congestion_level": round(self._congestion.get_level(now_s), 1),
             "queued_bytes": self.queued_bytes,
             "queue_capacity_bytes": self.queue_capacity_bytes,
-            "airtime_s": round(self._modem.airtime_s, 2),
-            "duty_cycle": self._modem.limiter and self._modem.limiter.get_status(now_s),
+            **self._access.get_status(now_s),
             "frames_sent": self._transceiver.sent_count,
             "frames_received": self._transceiver.received_count,
             "frames_rejected": self._transceiver.rejected_count,

@@ -1,14 +1,14 @@
 """Channel access: the modem's carrier sense, a gap after each frame, and silence for hidden nodes."""
 
 import math
+from typing import Any
 
 from ridgemesh.core.radio_packet import PacketKind
 from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.access.congestion import CongestionControl
+from ridgemesh.radio.access.interface import RadioParts
 from ridgemesh.radio.access.modem import Modem
-from ridgemesh.radio.context import RadioContext
-from ridgemesh.radio.link.layer import LinkLayer
-from ridgemesh.radio.transceiver import Transceiver
+from ridgemesh.radio.duty_cycle import DutyCycleLimiter
 from ridgemesh.radio.wire.frame import Frame, Hop
 from ridgemesh.radio.wire.routing_items import FULL_LEVEL
 
@@ -47,21 +47,18 @@ _OVERHEARD_ATTEMPT_WEIGHT = 0.5
 _STARVED_ATTEMPT_WEIGHT = 3.3  # One level. A starved gateway decodes too few retries to raise it in time.
 
 
-class ChannelAccess:
-    """Decides when a frame leaves."""
+class ContentionAccess:
+    """Implements `ChannelAccess`."""
 
-    def __init__(
-        self,
-        context: RadioContext,
-        link: LinkLayer,
-        transceiver: Transceiver,
-        modem: Modem,
-        congestion: CongestionControl,
-    ) -> None:
-        self._context = context
-        self._link = link
-        self._transceiver = transceiver
-        self._modem = modem
+    def __init__(self, parts: RadioParts, congestion: CongestionControl, now_s: float) -> None:
+        context = self._context = parts.context
+        link = self._link = parts.link
+        self._router, self._forwarder, self._transceiver = parts.router, parts.forwarder, parts.transceiver
+        is_limited = context.parameters.duty_cycle_percent < 100
+        limiter = (
+            DutyCycleLimiter(context.parameters, lambda: link.emergency_due_s, now_s) if is_limited else None
+        )
+        self._modem = Modem(context, parts.port, limiter, lambda: link.emergency_due_s)
         self._congestion = congestion
         self._is_handheld = context.role is Role.HANDHELD
         self._gap_end_s = self._silence_start_s = self._silence_end_s = self._sent_s = -math.inf
@@ -71,7 +68,49 @@ class ChannelAccess:
         self._is_parent_full = False
         self._access_silence_s = _ACCESS_SILENCE_COUNT * context.access_delay_s
 
+    def receive_bytes(self, data: bytes, margin_db: float | None, now_s: float) -> Frame | None:
+        self._modem.record_reception(self._context.parameters.get_airtime_s(len(data)))
+        frame = self._transceiver.receive_frame(data, margin_db, now_s)
+        if frame is None:
+            return None
+        if frame.update is not None:
+            self._modem.confirm_update_frame(now_s)
+            return None
+        if self._congestion.takes_turns and not (self._is_handheld or frame.is_for_nearby):
+            self._congestion.follow_interference(self._router.neighbors.interference, now_s)
+        return frame
+
+    def handle_frame(self, frame: Frame, data: bytes, margin_db: float | None, now_s: float) -> None:
+        self._observe_frame(frame, self._router.parent, now_s)
+        if frame.hops:
+            self._forwarder.receive_hops(frame, data, now_s)
+        if self._link.queue.used_bytes:
+            parameters = self._context.parameters
+            start_s = now_s - parameters.latency_s - parameters.get_airtime_s(len(data))
+            self._link.receive_feedback(frame, start_s, now_s)
+
+    def handle_modem_ready(self, now_s: float) -> None:
+        self._modem.finish_frame(True)
+        self._handle_frame_end(now_s)
+
+    def check_modem(self, now_s: float) -> None:
+        if now_s >= self._modem.timeout_s:
+            self._modem.finish_frame(False)
+            self._handle_frame_end(now_s)
+
     def get_timer(self) -> float:
+        if (timeout_s := self._modem.timeout_s) < math.inf:
+            return timeout_s
+        due_s = self._get_frame_due_s()
+        return self._modem.limiter.defer_timer(due_s) if self._modem.limiter else due_s
+
+    def get_status(self, now_s: float) -> dict[str, Any]:
+        return {
+            "airtime_s": round(self._modem.airtime_s, 2),
+            "duty_cycle": self._modem.limiter and self._modem.limiter.get_status(now_s),
+        }
+
+    def _get_frame_due_s(self) -> float:
         link = self._link
         due_s = min(max(link.due_s, self._gap_end_s), self._transceiver.due_s)
         due_s = min(max(due_s, self._routine_pause_end_s), link.feedback.due_s)
@@ -80,8 +119,11 @@ class ChannelAccess:
             due_s = emergency_due_s if is_expedited else min(due_s, max(emergency_due_s, self._gap_end_s))
         return due_s if due_s > self._silence_end_s else self._silence_end_s
 
-    def send_frame(self, is_full: bool, is_dense: bool, now_s: float) -> bytes | None:
-        """Send and return the frame that was due at `get_timer()`, unless the duty cycle forbids it."""
+    def send_due_frame(self, now_s: float) -> bytes | None:
+        if self._modem.timeout_s < math.inf or now_s < self._get_frame_due_s():
+            return None
+        is_full = not (self._is_handheld or self._forwarder.accepts_messages(now_s))
+        is_dense = self._router.neighbors.is_dense
         self._congestion.follow_density(is_dense)
         # A handheld's emergency would only collide outside its turn.
         is_exempt = now_s >= self._link.emergency_due_s and not self._is_handheld
@@ -91,7 +133,7 @@ class ChannelAccess:
             return None
         self._has_sent_packets = has_emergency = False
         if not (data := self._transceiver.take_standalone_frame(now_s)):
-            if now_s < self.get_timer():
+            if now_s < self._get_frame_due_s():
                 return None
             level = FULL_LEVEL if is_full else self._congestion.get_level(now_s)
             needs_confirmation = self._modem.needs_confirmation(now_s)
@@ -136,7 +178,7 @@ class ChannelAccess:
         elif self._context.is_relay(frame.hops[0].next_hop):
             self._congestion.record_attempt(frame.is_retry, _OWN_ATTEMPT_WEIGHT, now_s)
 
-    def handle_frame_end(self, now_s: float) -> None:
+    def _handle_frame_end(self, now_s: float) -> None:
         context = self._context
         if self._has_sent_packets:
             gap_s = _GATEWAY_GAP_S if context.role is Role.GATEWAY else _RELAY_GAP_S
@@ -146,7 +188,7 @@ class ChannelAccess:
             self._gap_end_s = now_s + gap_s * context.random.uniform(0.7, 1.3)
         self._link.handle_frame_end(now_s)
 
-    def observe_frame(self, frame: Frame, parent: int, now_s: float) -> None:
+    def _observe_frame(self, frame: Frame, parent: int, now_s: float) -> None:
         context, hops = self._context, frame.hops
         self._modem.observe_frame(frame, self._congestion.get_level, now_s)
         if frame.advertisement:
