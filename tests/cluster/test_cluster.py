@@ -54,6 +54,24 @@ def test_command_reports_skipped_failed_and_pending_messages(tmp_path):
 
 
 @pytest.mark.slow
+def test_messages_to_and_from_command_and_an_sos_are_delivered():
+    events = [
+        create_send(1, "team", "command"),
+        create_send(2, "base", "team", shared=True),
+        {"type": "sos", "at_s": 3, "from": "team", "text": "Leg injury"},
+    ]
+
+    async def replay_events():
+        async with open_cluster(parse_scenario(create_document(999, events))) as cluster:
+            await wait_for_deliveries(cluster, len(events))
+            return await cluster.finish_cluster()
+
+    report = asyncio.run(replay_events())
+    assert report["violations"] == []
+    assert report["groups"]["sos"]["delivered"] == 1
+
+
+@pytest.mark.slow
 def test_trace_has_faded_signal_reports():
     fading = FIELD_FADING._asdict() | {"handheld_shadowing_db": 0}
     document = create_document(

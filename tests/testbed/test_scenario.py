@@ -1,6 +1,7 @@
 import gzip
 import hashlib
 import json
+import math
 import re
 
 import pytest
@@ -11,6 +12,8 @@ from support.simulation import create_scenario_document
 
 from ridgemesh.cli.main import main
 from ridgemesh.core.errors import InputError
+from ridgemesh.crypto.roster import Role
+from ridgemesh.testbed.scenario.generator import GeneratorOptions, generate_scenario
 from ridgemesh.testbed.scenario.model import load_scenario, parse_scenario
 
 SEND = {"at_s": 1, "type": "send", "from": "handheld0", "to": "coordinator0", "text": "Copy"}
@@ -35,6 +38,7 @@ SMALL_OPTIONS = "--seed 5 --relays 6 --gateways 2 --handhelds 20 --outsiders 3 -
         (f"{SMALL_OPTIONS} --moves", "2e36ae580eda949e"),
         (f"{SMALL_OPTIONS} --fading", "2e6fb596707611ee"),
         (f"{SMALL_OPTIONS} --field", "ec18e2fa4da87a3f"),
+        (f"{SMALL_OPTIONS} --field --command", "bd7f3fc2669664de"),
         pytest.param("--field", "c85ca30508ab7be7", marks=pytest.mark.slow),
         ("--seed 6 --relays 5 --gateways 5 --handhelds 7 --outsiders 0 --dense", "a66f232ee4e9fa17"),
     ],
@@ -42,6 +46,20 @@ SMALL_OPTIONS = "--seed 5 --relays 6 --gateways 2 --handhelds 20 --outsiders 3 -
 def test_generator_reproduces_reference_scenarios(options, expected_digest):
     result = CliRunner().invoke(main, f"scenario {options}")
     assert hashlib.sha256(result.stdout_bytes).hexdigest()[:16] == expected_digest
+
+
+@pytest.mark.parametrize(
+    ("crowd", "expected_count", "distance_km_max"),
+    [("area", 42, 7.6), ("gateway", 30, 6), ("staging", 30, 0.3)],
+)
+def test_crowd_is_around_the_first_gateway(crowd, expected_count, distance_km_max):
+    options = GeneratorOptions(relays=20, gateways=3, handhelds=60, duration=0, crowd=crowd)
+    scenario = parse_scenario(generate_scenario(options))
+    points = {name: (lat * 111.2, lon * 76.1) for name, (lat, lon) in scenario.coordinates.items()}
+    center = points[scenario.get_names(Role.GATEWAY)[0]]
+    distances_km = [math.dist(center, points[name]) for name in scenario.get_names(Role.HANDHELD)]
+    assert options.crowd_size == expected_count
+    assert max(distances_km[:expected_count]) < distance_km_max < max(distances_km[expected_count:])
 
 
 def test_plain_and_compressed_files_load_identically(tmp_path):
@@ -74,6 +92,8 @@ def test_generator_refuses_more_gateways_than_relays():
     [
         ({"format": 2}, "scenario.format is 2, expected 1"),
         ({"warmup_s": float("nan")}, "scenario.warmup_s is nan"),
+        ({"events": [SEND | {"shared": True}]}, "from is 'handheld0', expected the name of a coordinator"),
+        ({"events": [SEND | {"type": "sos", "from": "gateway0"}]}, "expected the name of a handheld in"),
         ({"radio": {}}, "scenario.radio.bitrate_bps is missing"),
         ({"nodes": [{"name": "a", "role": "relay"}] * 2}, "nodes[1].name is 'a', expected a unique"),
         ({"links": [["handheld0", "coordinator0", 9, 0]]}, "links[0].b is 'coordinator0'"),

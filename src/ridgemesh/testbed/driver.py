@@ -49,6 +49,9 @@ class ScenarioDriver(Protocol):
     def submit_message(self, event: SendEvent, recipient_address: bytes) -> None:
         """Submit the message; then, or later, call `recorder.record_submission` or `record_skip`."""
 
+    def submit_sos(self, event: SendEvent) -> None:
+        """Raise the SOS, and record it as in `submit_message`, with its notice id."""
+
     def submit_callout(self, event: CalloutEvent) -> None:
         """Submit the call-out; then, or later, call `recorder.record_callout` or `record_skip`."""
 

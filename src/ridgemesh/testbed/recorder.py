@@ -15,7 +15,7 @@ from ridgemesh.node.config import ROUTER_ROLES
 from ridgemesh.radio.wire.frame import measure_frame
 from ridgemesh.testbed.checker.boundary import BoundaryChecker
 from ridgemesh.testbed.checker.context import CheckContext
-from ridgemesh.testbed.checker.messages import MessageChecker, is_same_content
+from ridgemesh.testbed.checker.messages import MessageChecker, get_shown_id, is_same_content
 from ridgemesh.testbed.checker.state import StateChecker
 from ridgemesh.testbed.report.airtime import RadioTimeCounter
 from ridgemesh.testbed.scenario.district import ScenarioDistrict
@@ -54,12 +54,14 @@ class Recorder:
         self._unmatched_shown: dict[bytes, tuple[str, str | dict[str, float]]] = {}
         self._backbone_counts_since_boot: dict[str, dict[str, int]] = {}
 
-    def record_submission(self, event: SendEvent, message_id: bytes) -> None:
-        self.messages.record_submission(event, message_id)
+    def record_submission(self, event: SendEvent, message_id: bytes, notice_id: bytes | None = None) -> None:
+        """Record an accepted message. Only an SOS has a `notice_id`."""
+        record = self.messages.record_submission(event, message_id, notice_id)
         self._write_trace(event.sender, "submitted", index=event.index, message_id=message_id)
-        self._unmatched_shown.pop(message_id, None)
-        for record_event in self._early_events.pop(message_id, ()):
-            record_event()
+        self._unmatched_shown.pop(record.shown_id, None)
+        for key in record.shown_id, message_id:
+            for record_event in self._early_events.pop(key, ()):
+                record_event()
 
     def record_callout(self, event: CalloutEvent, message_ids: dict[bytes, bytes]) -> None:
         """Record each member's copy as a message. `message_ids` is keyed by the recipient's address."""
@@ -85,9 +87,9 @@ class Recorder:
             value = message.content.text if isinstance(message.content, Notice) else message.content
             content = value if isinstance(value, str) else asdict(value)
             author = message.author or message.sender
-            self.record_shown(name, message.message_id, author, content, message.created_at_s)
-        elif message.author:  # Every coordinator reports the outcome of a shared message.
-            return
+            self.record_shown(
+                name, get_shown_id(message), author, content, message.created_at_s, message.is_shared
+            )
         elif event.kind is EventKind.FAILED:
             self.record_failure(name, message.message_id)
         else:
@@ -97,20 +99,24 @@ class Recorder:
     def record_shown(
         self,
         name: str,
-        message_id: bytes,
+        shown_id: bytes,
         sender_address: bytes,
         content: str | dict[str, float],
         created_at_utc_s: float,
+        is_shared: bool,
     ) -> None:
-        record = self.messages.records.get(message_id)
+        """`shown_id` is from `get_shown_id`. With `is_shared`, it was shown as to or from `command`."""
+        record = self.messages.records_by_shown_id.get(shown_id)
         if record is None:
-            self._unmatched_shown[message_id] = name, content
-            self._defer_event(self.record_shown, name, message_id, sender_address, content, created_at_utc_s)
+            self._unmatched_shown[shown_id] = name, content
+            self._defer_event(
+                self.record_shown, name, shown_id, sender_address, content, created_at_utc_s, is_shared
+            )
             return
         fields = {"text" if isinstance(content, str) else "location": content}
         self._write_trace(name, "shown", index=record.event.index, **fields)
         self.messages.record_shown(
-            record, name, sender_address, content, created_at_utc_s - self.utc_origin_s
+            record, name, sender_address, content, created_at_utc_s - self.utc_origin_s, is_shared
         )
 
     def record_delivery(self, name: str, message_id: bytes, proof_fields: ProofFields) -> None:
@@ -119,7 +125,8 @@ class Recorder:
             self._defer_event(self.record_delivery, name, message_id, proof_fields)
             return
         proof = parse_proof_fields(proof_fields)
-        self._write_trace(name, "delivered", index=record.event.index, **proof.format_fields())
+        if name == record.event.sender:
+            self._write_trace(name, "delivered", index=record.event.index, **proof.format_fields())
         self.messages.record_delivery(record, name, proof)
 
     def record_failure(self, name: str, message_id: bytes) -> None:
@@ -127,7 +134,8 @@ class Recorder:
         if record is None:
             self._defer_event(self.record_failure, name, message_id)
             return
-        self._write_trace(name, "failed", index=record.event.index)
+        if name == record.event.sender:
+            self._write_trace(name, "failed", index=record.event.index)
         self.messages.record_failure(record, name)
 
     def record_transmission(self, name: str, frame: bytes) -> None:
@@ -192,7 +200,8 @@ class Recorder:
         for message_id, (name, content) in self._unmatched_shown.items():
             # A sender that loses power between its commit and its answer sends a message counted as skipped.
             if not any(
-                e.recipient == name and is_same_content(e.content, content) for e in self.skipped_events
+                self.messages.may_show(e, name) and is_same_content(e.content, content)
+                for e in self.skipped_events
             ):
                 self.record_violation(
                     "P1", name, f"showed message {message_id.hex()}, which nobody submitted"

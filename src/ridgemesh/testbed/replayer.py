@@ -4,6 +4,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from itertools import cycle, islice
 
+from ridgemesh.messaging.model import COMMAND_RECIPIENT
 from ridgemesh.node.config import ROUTER_ROLES
 from ridgemesh.testbed.driver import ModemControl, ScenarioDriver
 from ridgemesh.testbed.recorder import Recorder
@@ -172,6 +173,10 @@ class EventReplayer:
             self._deferred_sends[event.sender].append(event)
         elif isinstance(event, CalloutEvent):
             self._driver.submit_callout(event)
+        elif event.is_sos:
+            self._driver.submit_sos(event)
+        elif event.is_to_command:
+            self._driver.submit_message(event, COMMAND_RECIPIENT)
         else:
             self._driver.submit_message(event, self._district.identities[event.recipient].address)
 

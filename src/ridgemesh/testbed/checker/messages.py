@@ -1,12 +1,12 @@
 """P1 and P2, judged from what users submitted, were shown and were told."""
 
 from collections import Counter, defaultdict
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from ridgemesh.crypto.proof import get_share_signed_bytes
 from ridgemesh.crypto.roster import Role
 from ridgemesh.crypto.stored_proof import ProofScheme, StoredProof
-from ridgemesh.messaging.model import MessageStatus
+from ridgemesh.messaging.model import InboxMessage, MessageStatus, Notice, NoticeKind
 from ridgemesh.messaging.store.messages import MessageStore
 from ridgemesh.testbed.checker.context import CheckContext
 from ridgemesh.testbed.scenario.model import SendEvent
@@ -27,13 +27,27 @@ class MessageHistory:
     event: SendEvent
     message_id: bytes
     submitted_at_s: float
-    shown_at_s: float | None = None
+    shown_at_s: float | None = None  # At the first recipient.
     delivered_at_s: float | None = None
     failed_at_s: float | None = None
+    notice_id: bytes | None = None  # Of an SOS.
+    signer: str | None = None  # Of the proof that the sender has stored.
+    shown_times_s: dict[str, float] = field(default_factory=dict)  # By node.
+
+    @property
+    def shown_id(self) -> bytes:
+        return self.notice_id or self.message_id
 
     @property
     def is_pending(self) -> bool:
         return self.delivered_at_s is None and self.failed_at_s is None
+
+
+def get_shown_id(message: InboxMessage) -> bytes:
+    """Return the id that a node may show once. An SOS keeps its notice id in every copy and repetition."""
+    content = message.content
+    is_sos = isinstance(content, Notice) and content.kind is NoticeKind.SOS
+    return content.notice_id if isinstance(content, Notice) and is_sos else message.message_id
 
 
 def is_same_content(sent: str | dict[str, float], shown: str | dict[str, float]) -> bool:
@@ -43,24 +57,34 @@ def is_same_content(sent: str | dict[str, float], shown: str | dict[str, float])
 
 
 class MessageChecker:
-    """Each `record_` method checks one event and then adds it to the message's record."""
+    """Each `record_` method checks one event and then adds it to the message's record.
+
+    Every coordinator is a recipient of a message to `command`, and reports the outcome of a shared one.
+    """
 
     def __init__(self, context: CheckContext) -> None:
         self.records: dict[bytes, MessageHistory] = {}  # By message id.
+        self.records_by_shown_id: dict[bytes, MessageHistory] = {}
         self._context = context
-        self._records_by_node: defaultdict[str, list[MessageHistory]] = defaultdict(list)
+        self._records_by_node: defaultdict[str, dict[bytes, MessageHistory]] = defaultdict(dict)
         self._proven_packet_hashes: set[bytes] = set()
 
-    def record_submission(self, event: SendEvent, message_id: bytes) -> MessageHistory:
-        record = MessageHistory(event, message_id, self._context.scheduler.now_s)
-        if earlier := self.records.get(message_id):
+    def record_submission(
+        self, event: SendEvent, message_id: bytes, notice_id: bytes | None
+    ) -> MessageHistory:
+        record = MessageHistory(event, message_id, self._context.scheduler.now_s, notice_id=notice_id)
+        if earlier := self.records.get(message_id) or self.records_by_shown_id.get(record.shown_id):
             self._record_violation(
                 "P2", event.sender, record, f"was merged with message {earlier.event.index}"
             )
-        self.records[message_id] = record
-        for name in {event.sender, event.recipient}:
-            self._records_by_node[name].append(record)
+        self.records[message_id] = self.records_by_shown_id[record.shown_id] = record
+        self._records_by_node[event.sender][message_id] = record
         return record
+
+    def may_show(self, event: SendEvent, name: str) -> bool:
+        """Return whether node `name` is a recipient of `event`, or a handheld that its SOS may alert."""
+        role = self._context.scenario.roles[name]
+        return self._is_recipient(event, name) or (event.is_sos and role is Role.HANDHELD)
 
     def record_shown(
         self,
@@ -69,27 +93,37 @@ class MessageChecker:
         sender: bytes,
         content: str | dict[str, float],
         created_at_s: float,
+        is_shared: bool,
     ) -> None:
-        event = record.event
-        if name != event.recipient or sender != self._context.district.identities[event.sender].address:
+        event, is_recipient = record.event, self._is_recipient(record.event, name)
+        if (
+            not self.may_show(event, name)
+            or sender != self._context.district.identities[event.sender].address
+        ):
             self._record_violation("P1", name, record, "was shown with the wrong sender or recipient")
+        if is_recipient and not event.is_callout and is_shared != event.is_shared:
+            self._record_violation("P1", name, record, f"was shown as {'shared' if is_shared else 'private'}")
         if not is_same_content(event.content, content):
             self._record_violation("P1", name, record, "was shown with altered content")
         if not event.at_s - CLOCK_TOLERANCE_S <= created_at_s <= record.submitted_at_s + CLOCK_TOLERANCE_S:
             self._record_violation(
                 "P1", name, record, f"was shown with the wrong creation time {created_at_s:.1f} s"
             )
-        if record.shown_at_s is not None:
+        if name in record.shown_times_s:
             self._record_violation("P1", name, record, "was shown twice")
-        else:
+        record.shown_times_s.setdefault(name, self._context.scheduler.now_s)
+        self._records_by_node[name][record.message_id] = record
+        if is_recipient and record.shown_at_s is None:
             record.shown_at_s = self._context.scheduler.now_s
 
     def record_delivery(self, record: MessageHistory, name: str, proof: StoredProof) -> None:
         event, roles = record.event, self._context.scenario.roles
         signed_bytes = proof.signed_bytes
-        if not self._context.district.is_signed_by(event.recipient, proof):
+        recipients = self._context.scenario.list_recipients(event)
+        signer = next((n for n in recipients if self._context.district.is_signed_by(n, proof)), None)
+        if signer is None:
             self._record_violation("P1", name, record, "was delivered without the recipient's signature")
-        if Role.OUTSIDER in (roles[event.sender], roles[event.recipient]):
+        if Role.OUTSIDER in (roles[event.sender], roles.get(event.recipient)):
             # An LXMF proof signs the hash of one encrypted packet, so it can prove only one message.
             is_bound = signed_bytes not in self._proven_packet_hashes
             self._proven_packet_hashes.add(signed_bytes)
@@ -102,6 +136,9 @@ class MessageChecker:
             self._record_violation("P1", name, record, "was delivered with a proof that is not bound to it")
         if self._check_pending(record, name):
             record.delivered_at_s = self._context.scheduler.now_s
+            record.signer = signer or next(iter(recipients), None)
+            if record.signer:
+                self._records_by_node[record.signer][record.message_id] = record
 
     def record_failure(self, record: MessageHistory, name: str) -> None:
         now_s = self._context.scheduler.now_s
@@ -115,12 +152,12 @@ class MessageChecker:
         inbox_counts: Counter[bytes] = Counter()
         row_id = 0
         while page := store.list_inbox(after_row_id=row_id):
-            inbox_counts.update(message.message_id for message in page)
+            inbox_counts.update(map(get_shown_id, page))
             row_id = page[-1].row_id
-        for record in self._records_by_node[name]:
-            is_confirmed = record.shown_at_s is not None or record.delivered_at_s is not None
-            copy_count = inbox_counts[record.message_id]
-            if name == record.event.recipient and is_confirmed and copy_count != 1:
+        for record in self._records_by_node[name].values():
+            is_confirmed = name in record.shown_times_s or name == record.signer
+            copy_count = inbox_counts[record.shown_id]
+            if is_confirmed and copy_count != 1:
                 self._record_violation("P1", name, record, f"is in the inbox {copy_count} times")
             if name == record.event.sender:
                 message = store.get_outbox_message(record.message_id)
@@ -135,7 +172,7 @@ class MessageChecker:
         now_s = self._context.scheduler.now_s
         for record in self.records.values():
             sender = record.event.sender
-            shown_at_s = now_s if record.shown_at_s is None else record.shown_at_s
+            shown_at_s = record.shown_times_s.get(record.signer or "", now_s)
             if record.delivered_at_s is not None and shown_at_s > record.delivered_at_s + EVENT_DELAY_S_MAX:
                 self._record_violation("P1", sender, record, "was delivered before the recipient showed it")
             resumed_at_s = self._context.get_interruption_end_s(sender, "crash", "pause")
@@ -145,7 +182,19 @@ class MessageChecker:
                     "P2", sender, record, "passed its expiry without being reported as failed"
                 )
 
+    def _is_recipient(self, event: SendEvent, name: str) -> bool:
+        if event.is_to_command:
+            return self._context.scenario.roles[name] is Role.COORDINATOR and name != event.sender
+        return name == event.recipient
+
     def _check_pending(self, record: MessageHistory, name: str) -> bool:
+        """Return whether the outcome that `name` reports is the message's: the sender's first."""
+        event, roles = record.event, self._context.scenario.roles
+        if name != event.sender:
+            is_logged = (event.is_shared or event.is_callout) and roles[event.sender] is Role.COORDINATOR
+            if not (is_logged and roles[name] is Role.COORDINATOR):
+                self._record_violation("P2", name, record, "had an outcome reported by another node")
+            return False
         if not record.is_pending:
             self._record_violation("P2", name, record, "had a second outcome reported")
         return record.is_pending

@@ -16,10 +16,10 @@ from ridgemesh.core.errors import ERROR_EXIT_CODE, InputError, StorageError
 from ridgemesh.crypto.roster import Role
 from ridgemesh.daemon.client import NodeClient, NodeUnavailableError
 from ridgemesh.daemon.connection import open_listener
-from ridgemesh.daemon.incident_schema import GroupRequest
+from ridgemesh.daemon.incident_schema import GroupRequest, SosRequest
 from ridgemesh.daemon.schema import EventRecord, SendRequest
 from ridgemesh.daemon.watchdog import WATCHDOG_SIGNAL
-from ridgemesh.messaging.model import EventKind
+from ridgemesh.messaging.model import EventKind, NoticeKind
 from ridgemesh.messaging.store.messages import MessageStore
 from ridgemesh.node.config import ENDPOINT_ROLES, RADIO_ROLES, UPLINK_ROLES, ModemAddress, TcpAddress
 from ridgemesh.node.layout import NodeLayout
@@ -200,6 +200,9 @@ class ProcessDriver:
     def submit_message(self, event: SendEvent, recipient_address: bytes) -> None:
         self._queue_operation(event.sender, partial(self._send_message, event, recipient_address))
 
+    def submit_sos(self, event: SendEvent) -> None:
+        self._queue_operation(event.sender, partial(self._send_sos, event))
+
     def submit_callout(self, event: CalloutEvent) -> None:
         self._queue_operation(event.sender, partial(self._send_callout, event))
 
@@ -248,7 +251,7 @@ class ProcessDriver:
             to=recipient_address.hex(),
             expiry_s=event.expiry_s,
             is_emergency=event.is_emergency,
-            is_private=True,
+            is_private=not event.is_shared,
             idempotency_key=f"scenario event {event.index}",
         )
         if isinstance(event.content, str):
@@ -258,6 +261,14 @@ class ProcessDriver:
             request["fix_time_s"] = time.time()
         if message := await self._submit_request(event, lambda client: client.send_message(request)):
             self.runner.recorder.record_submission(event, bytes.fromhex(message["message_id"]))
+
+    async def _send_sos(self, event: SendEvent) -> None:
+        assert isinstance(event.content, str)
+        request = SosRequest(text=event.content, expiry_s=event.expiry_s)
+        request["idempotency_key"] = f"scenario event {event.index}"
+        if alert := await self._submit_request(event, lambda client: client.send_sos(request)):
+            message_id = bytes.fromhex(alert["deliveries"][0]["message_id"])
+            self.runner.recorder.record_submission(event, message_id, bytes.fromhex(alert["notice_id"]))
 
     async def _send_callout(self, event: CalloutEvent) -> None:
         request = GroupRequest(text=event.text, is_to_everyone=True, is_callout=True, expiry_s=event.expiry_s)
@@ -288,9 +299,10 @@ class ProcessDriver:
         if event["kind"] == EventKind.SHOWN:
             content = message["text"] if "text" in message else message["location"]
             sender = bytes.fromhex(message["author"] or message["sender"])
-            recorder.record_shown(name, message_id, sender, content, message["created_at_s"])
-        elif message["sent_by"]:  # Every coordinator reports the outcome of a shared message.
-            return
+            if message.get("notice", {}).get("kind") == NoticeKind.SOS:
+                message_id = bytes.fromhex(message["notice"]["notice_id"])
+            is_shared = message["is_to_command"] or message["author"] is not None
+            recorder.record_shown(name, message_id, sender, content, message["created_at_s"], is_shared)
         elif event["kind"] == EventKind.FAILED:
             recorder.record_failure(name, message_id)
         else:

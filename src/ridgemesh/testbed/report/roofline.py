@@ -9,6 +9,7 @@ import heapq
 import math
 from collections import defaultdict
 from collections.abc import Iterable
+from dataclasses import replace
 from itertools import accumulate, chain, pairwise
 from random import Random
 
@@ -126,10 +127,10 @@ def compute_roofline(scenario: Scenario, has_full_frames: bool) -> dict[str, flo
     demands_s: defaultdict[DirectedLink, float] = defaultdict(float)
     message_count = hop_count = 0
     for event in scenario.events:
-        if (
-            not isinstance(event, SendEvent)
-            or (hops := topology.list_hops(event.sender, event.recipient)) is None
-        ):
+        if not isinstance(event, SendEvent) or not (recipients := scenario.list_recipients(event)):
+            continue
+        event = replace(event, recipient=recipients[0])  # All coordinators are equally far away.
+        if (hops := topology.list_hops(event.sender, event.recipient)) is None:
             continue
         message_count, hop_count = message_count + 1, hop_count + len(hops)
         for a, b, size_bytes in sizer.generate_item_sizes(event, hops):

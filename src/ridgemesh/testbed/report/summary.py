@@ -100,6 +100,8 @@ def _summarize_groups(scenario: Scenario, records: Sequence[MessageHistory]) -> 
         "three_or_more_hops": lambda event: distant_handhelds & {event.sender, event.recipient},
     }
     groups = {name: [r for r in records if is_member(r.event)] for name, is_member in predicates.items()}
+    if alerts := [record for record in records if record.event.is_sos]:
+        groups["sos"] = alerts
     for label in sorted({record.event.label for record in records if record.event.label}):
         groups[f"label:{label}"] = [record for record in records if record.event.label == label]
     return {name: summarize_group(group) for name, group in groups.items()}
@@ -111,7 +113,9 @@ def summarize_group(records: Sequence[MessageHistory]) -> dict[str, Any]:
     if records and len(proof_times_s) == len(records):
         completion_s = round(max(proof_times_s) - min(record.event.at_s for record in records), 3)
     counts = {"measured": len(records), "delivered": len(proof_times_s)}
-    return counts | summarize_times(records) | {"completion_s": completion_s}
+    shown_count = sum((r.shown_at_s or math.inf) - r.event.at_s <= ON_TIME_LIMIT_S for r in records)
+    shown = {"shown_on_time_share": shown_count / len(records) if records else None}
+    return counts | summarize_times(records) | shown | {"completion_s": completion_s}
 
 
 def _summarize_callouts(scenario: Scenario, recorder: Recorder) -> list[dict[str, Any]]:

@@ -6,15 +6,16 @@ Capacity is defined on this generator's output, so the order of its random draws
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from copy import deepcopy
 from dataclasses import dataclass, field, fields
-from itertools import accumulate, combinations
+from itertools import accumulate, combinations, islice
 from random import Random
 from typing import Any
 
 from ridgemesh.core.errors import InputError
-from ridgemesh.testbed.scenario.model import Scenario, parse_scenario
+from ridgemesh.testbed.scenario.model import COMMAND_NAME, Scenario, parse_scenario
 from ridgemesh.testbed.scenario.schema import FORMAT_VERSION
 from ridgemesh.testbed.scenario.shapes import TeamMovement, load_prose
 from ridgemesh.testbed.scenario.terrain import (
+    CROWDS,
     HANDHELD_MAST_M,
     RELAY_LINK_MARGIN_DB_MIN,
     RELAY_MAST_M,
@@ -22,6 +23,7 @@ from ridgemesh.testbed.scenario.terrain import (
     ValleyTerrain,
     compute_coordinates,
     create_link,
+    generate_crowd_points,
     generate_handheld_points,
     generate_relay_points,
     iterate_nearby_pairs,
@@ -30,7 +32,7 @@ from ridgemesh.testbed.scenario.terrain import (
     select_gateways,
 )
 from ridgemesh.testbed.scenario.texts import BASE_TEXTS, FIELD_TEXTS, generate_text
-from ridgemesh.testbed.scenario.uplinks import add_best_uplinks
+from ridgemesh.testbed.scenario.uplinks import add_best_uplinks, list_names
 from ridgemesh.testbed.sim.fading import FIELD_FADING
 from ridgemesh.testbed.sim.modems import MODEM_CLASSES
 
@@ -76,12 +78,18 @@ class GeneratorOptions:
     duration: int = _define_option(3600, "Measured seconds.", 0)
     drain: int = _define_option(600, "Seconds after the last send.", 0)
     dense: bool = _define_option(False, "Every relay hears every other relay.")
+    crowd: str = _define_option(
+        "",
+        "Put two thirds of the handhelds in 150 km² around the first gateway ('area'), "
+        "or half of them within a few km ('gateway') or 100 m ('staging') of it.",
+    )
     faults: bool = _define_option(False, "Inject a fault every 240 s.")
     moves: bool = _define_option(False, "Every second team walks at 3 km/h.")
     fading: bool = _define_option(
         False, "Signal levels vary, interference adds up, transmissions start late."
     )
     field: bool = _define_option(False, "Both --moves and --fading.")
+    command: bool = _define_option(False, "Messages go to and from `command` instead of named coordinators.")
     duty_cycle: float = _define_option(100.0, "Each radio's airtime limit, in percent of any hour.")
     modem: str = _define_option("", f"Replace the radio model's modem with {' or '.join(MODEM_CLASSES)}.")
     chain_length: int = _define_option(0, "Put relays in valleys, this many in a row behind a gateway.", 0)
@@ -102,6 +110,8 @@ class GeneratorOptions:
             raise InputError(f"duty_cycle={self.duty_cycle} is not from 0.1 to 100 percent")
         if self.modem and self.modem not in MODEM_CLASSES:
             raise InputError(f"modem={self.modem!r} is not one of {', '.join(MODEM_CLASSES)}")
+        if self.crowd and self.crowd not in CROWDS:
+            raise InputError(f"crowd={self.crowd!r} is not one of {', '.join(CROWDS)}")
         if self.gateways > self.relays:
             raise InputError(f"gateways={self.gateways} exceeds relays={self.relays}, which includes them")
         if self.faults and not self.gateways:
@@ -120,6 +130,12 @@ class GeneratorOptions:
     @property
     def has_fading(self) -> bool:
         return self.fading or self.field
+
+    @property
+    def crowd_size(self) -> int:
+        """The number of handhelds in the crowd. They are the first ones, in whole teams."""
+        share = CROWDS[self.crowd].handheld_share if self.crowd else 0
+        return min(round(self.handhelds * share / self.team_size) * self.team_size, self.handhelds)
 
     def list_prose_texts(self) -> list[str]:
         prose = load_prose()
@@ -246,6 +262,10 @@ class _Generator:
         handheld_points = generate_handheld_points(
             random, terrain, relay_points, options.handhelds, options.team_size
         )
+        if options.crowd:
+            center, crowd = relay_points[min(gateway_indices, default=0)], CROWDS[options.crowd]
+            points = generate_crowd_points(random, terrain, relay_points, center, crowd, options.team_size)
+            handheld_points[: options.crowd_size] = islice(points, options.crowd_size)
         self._handhelds = {f"handheld{index:03}": point for index, point in enumerate(handheld_points)}
         self._coordinators = [f"coordinator{index:02}" for index in range(options.coordinators)]
         self._outsiders = [f"outsider{index:04}" for index in range(options.outsiders)]
@@ -346,8 +366,22 @@ class _Generator:
         return events
 
 
+def redirect_to_command(document: JsonObject) -> JsonObject:
+    """Return `document` with every message between a handheld and a coordinator to or from `command`."""
+    handhelds, coordinators = set(list_names(document, "handheld")), set(list_names(document, "coordinator"))
+
+    def redirect_event(event: JsonObject) -> JsonObject:
+        if event.get("from") in handhelds and event.get("to") in coordinators:
+            return event | {"to": COMMAND_NAME}
+        if event.get("from") in coordinators and event.get("to") in handhelds:
+            return event | {"shared": True}
+        return event
+
+    return document | {"events": list(map(redirect_event, document["events"]))}
+
+
 def apply_settings(document: JsonObject, options: GeneratorOptions) -> JsonObject:
-    """Return the scenario `document` with the seed, times, radio and uplinks that `options` select."""
+    """Return the scenario `document` with the seed, times, radio, recipients and uplinks of `options`."""
     times = {"warmup_s": options.warmup, "duration_s": options.duration, "drain_s": options.drain}
     header = {"format": FORMAT_VERSION, "seed": options.seed, **times}
     document = header | document | header
@@ -357,6 +391,8 @@ def apply_settings(document: JsonObject, options: GeneratorOptions) -> JsonObjec
         document["modem"] = options.modem
     if options.has_fading:
         document["fading"] = FIELD_FADING._asdict()
+    if options.command:
+        document = redirect_to_command(document)
     for key in "state_budget_bytes", "nodes", "links", "events":  # The long lists stay at the file's end.
         document[key] = document.pop(key)
     return add_best_uplinks(document, options.extra_uplinks)

@@ -13,6 +13,7 @@ from msgspec.structs import asdict, astuple
 from ridgemesh.core.errors import InputError
 from ridgemesh.core.ports import RadioParameters
 from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES, Role
+from ridgemesh.incident.sos import SOS_EXPIRY_S
 from ridgemesh.node.config import ENDPOINT_ROLES, RADIO_ROLES, ROUTER_ROLES, UPLINK_ROLES
 from ridgemesh.node.files import convert_storage_errors
 from ridgemesh.node.validation import convert_input, create_field_error
@@ -24,6 +25,7 @@ from ridgemesh.testbed.sim.medium import RadioLink
 from ridgemesh.testbed.sim.modems import MODEM_CLASSES, describe_modem
 
 FILE_BYTES_MAX = 256 * 2**20
+COMMAND_NAME = "command"  # As a recipient, all coordinators. A node with this name takes precedence.
 
 _CHOICE_KEYS = ("type", "role", "priority", "disk", "kind", "modem")
 
@@ -45,6 +47,9 @@ class SendEvent(Event):
     is_emergency: bool
     label: str | None = None  # The report summarizes the messages of each label as a group.
     is_callout: bool = False
+    is_to_command: bool = False  # `recipient` is `COMMAND_NAME`, and names no node.
+    is_shared: bool = False  # It is to `command`, or a coordinator sends it as `command`.
+    is_sos: bool = False
 
 
 @dataclass(frozen=True, slots=True)
@@ -118,6 +123,12 @@ class Scenario:
     def is_measured(self, time_s: float) -> bool:
         return self.warmup_s <= time_s < self.warmup_s + self.duration_s
 
+    def list_recipients(self, event: SendEvent) -> list[str]:
+        """Return the nodes of which one must prove the message."""
+        if not event.is_to_command:
+            return [event.recipient]
+        return [name for name in self.get_names(Role.COORDINATOR) if name != event.sender]
+
     def get_names(self, *roles: Role) -> list[str]:
         return [name for name, role in self.roles.items() if role in roles]
 
@@ -177,19 +188,64 @@ def _parse_content(fields: schema.SendFields, path: str) -> str | dict[str, floa
     return asdict(fields.location) if fields.location else fields.text or ""
 
 
+def _parse_send(
+    value: object, path: str, event: Event, roles: Mapping[str, Role], expiry_s: float
+) -> SendEvent:
+    send = _convert_object(value, schema.SendFields, path)
+    is_to_command = send.recipient == COMMAND_NAME and COMMAND_NAME not in roles
+    if is_to_command:
+        _check_node(send.sender, f"{path}.from", roles, MEMBER_ENDPOINT_ROLES)
+    else:
+        _check_node(send.sender, f"{path}.from", roles, [Role.COORDINATOR] if send.shared else ENDPOINT_ROLES)
+        _check_node(
+            send.recipient, f"{path}.to", roles, MEMBER_ENDPOINT_ROLES if send.shared else ENDPOINT_ROLES
+        )
+        if send.shared and send.location:
+            raise create_field_error(f"{path}.shared", True, "false for a coordinator's own location")
+    return SendEvent(
+        event.index,
+        event.at_s,
+        send.sender,
+        send.recipient,
+        _parse_content(send, path),
+        expiry_s,
+        send.priority == "emergency",
+        send.label,
+        is_to_command=is_to_command,
+        is_shared=is_to_command or bool(send.shared),
+    )
+
+
+def _parse_sos(
+    value: object, path: str, event: Event, roles: Mapping[str, Role], expiry_s: float
+) -> SendEvent:
+    sos = _convert_object(value, schema.SosFields, path)
+    _check_node(sos.sender, f"{path}.from", roles, [Role.HANDHELD])
+    return SendEvent(
+        event.index,
+        event.at_s,
+        sos.sender,
+        COMMAND_NAME,
+        sos.text or "",
+        expiry_s,
+        is_emergency=True,
+        label=sos.label,
+        is_to_command=True,
+        is_shared=True,
+        is_sos=True,
+    )
+
+
 def parse_event(value: object, index: int, roles: Mapping[str, Role], default_expiry_s: float) -> Event:
     path = f"scenario.events[{index}]"
     header = _convert_object(value, schema.EventHeader, path)
     at_s, expiry_s = header.at_s, default_expiry_s if header.expiry_s is None else header.expiry_s
     match header.type:
         case "send":
-            send = _convert_object(value, schema.SendFields, path)
-            _check_node(send.sender, f"{path}.from", roles, ENDPOINT_ROLES)
-            _check_node(send.recipient, f"{path}.to", roles, ENDPOINT_ROLES)
-            content, is_emergency = _parse_content(send, path), send.priority == "emergency"
-            return SendEvent(
-                index, at_s, send.sender, send.recipient, content, expiry_s, is_emergency, send.label
-            )
+            return _parse_send(value, path, Event(index, at_s), roles, expiry_s)
+        case "sos":
+            expiry_s = SOS_EXPIRY_S if header.expiry_s is None else header.expiry_s
+            return _parse_sos(value, path, Event(index, at_s), roles, expiry_s)
         case "callout":
             callout = _convert_object(value, schema.CalloutFields, path)
             _check_node(callout.sender, f"{path}.from", roles, MEMBER_ENDPOINT_ROLES)

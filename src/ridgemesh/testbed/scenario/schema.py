@@ -94,7 +94,7 @@ class ScenarioFields(Struct):
 
 class EventHeader(Struct):
     at_s: _NonNegative
-    type: Literal["send", "callout", FaultType, "set_links", "announce_burst", "backbone_flood"]
+    type: Literal["send", "sos", "callout", FaultType, "set_links", "announce_burst", "backbone_flood"]
     expiry_s: _NonNegative | None = None
 
 
@@ -111,6 +111,13 @@ class SendFields(Struct):
     text: Text | None = None
     location: ScenarioLocation | None = None
     priority: Literal["normal", "emergency"] | None = None
+    label: Text | None = None
+    shared: bool | None = None
+
+
+class SosFields(Struct):
+    sender: str = field(name="from")
+    text: Text | None = None
     label: Text | None = None
 
 

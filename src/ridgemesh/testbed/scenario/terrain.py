@@ -1,5 +1,6 @@
 """Random mountain terrain, its path loss, and the placement of radios on it."""
 
+import cmath
 import math
 from collections import defaultdict
 from collections.abc import Iterator
@@ -7,7 +8,7 @@ from functools import lru_cache
 from itertools import pairwise, product
 from operator import add
 from random import Random
-from typing import Any
+from typing import Any, NamedTuple
 
 from ridgemesh.testbed.sim.fading import compute_loss
 
@@ -27,6 +28,22 @@ _VALLEY_SPACING_KM = 6.5  # On level ground a relay hears the next at 9.5 dB, an
 # The points of a path's profile, coarse to fine, so that an obstruction is found early.
 _PROFILE_FRACTIONS = tuple(step / 16 for step in (8, 4, 12, 2, 14, 6, 10, 1, 15, 3, 13, 5, 11, 7, 9))
 _ORIGIN_LAT, _ORIGIN_LON = 46.8, -121.9
+
+
+class Crowd(NamedTuple):
+    """Teams are uniform in a disk of `area_km2`, or else normal around its center."""
+
+    handheld_share: float
+    area_km2: float = 0
+    deviation_km: float = 0
+    team_deviation_km: float = 0.2
+
+
+CROWDS = {
+    "area": Crowd(2 / 3, area_km2=150),
+    "gateway": Crowd(1 / 2, deviation_km=1.5),
+    "staging": Crowd(1 / 2, deviation_km=0.05, team_deviation_km=0.01),
+}
 
 
 def _get_margin_at_1_km_db(mast_a_m: float, mast_b_m: float) -> float:
@@ -171,6 +188,22 @@ def generate_handheld_points(
         if all(terrain.is_covered(p, HANDHELD_MAST_M, relay_points, COVERAGE_MARGIN_DB_MIN) for p in team):
             points += team
     return points[:handheld_count]
+
+
+def generate_crowd_points(
+    random: Random, terrain: Terrain, relay_points: list[Point], center: Point, crowd: Crowd, team_size: int
+) -> Iterator[Point]:
+    """Yield the points of one team after another around `center`, within the relays' coverage."""
+    while True:
+        if crowd.area_km2:
+            distance_km = math.sqrt(random.random() * crowd.area_km2 / math.pi)
+            offset_km = cmath.rect(distance_km, random.uniform(0, math.tau))
+            team_center = center[0] + offset_km.real, center[1] + offset_km.imag
+        else:
+            team_center = perturb_point(random, center, crowd.deviation_km)
+        team = [perturb_point(random, team_center, crowd.team_deviation_km) for _ in range(team_size)]
+        if all(terrain.is_covered(p, HANDHELD_MAST_M, relay_points, COVERAGE_MARGIN_DB_MIN) for p in team):
+            yield from team
 
 
 def perturb_point(random: Random, point: Point, deviation_km: float) -> Point:

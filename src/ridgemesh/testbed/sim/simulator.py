@@ -5,6 +5,7 @@ from typing import Any, TextIO
 from ridgemesh.core.errors import InputError, StorageError
 from ridgemesh.crypto.roster import Role
 from ridgemesh.incident.groups import GroupService
+from ridgemesh.incident.sos import SosService
 from ridgemesh.messaging.model import Location, get_notice
 from ridgemesh.messaging.store.messages import MessageStore
 from ridgemesh.messaging.store.notices import list_deliveries
@@ -105,12 +106,27 @@ class Simulator:
                 host.now_s,
                 expiry_s=event.expiry_s,
                 is_emergency=event.is_emergency,
-                is_private=True,
+                is_private=not event.is_shared,
             )
         except (InputError, StorageError) as error:
             self.runner.recorder.record_skip(event, str(error))
         else:
             self.runner.recorder.record_submission(event, message.message_id)
+        host.schedule_timer()
+
+    def submit_sos(self, event: SendEvent) -> None:
+        host = self.hosts[event.sender]
+        assert isinstance(host.node, EndpointNode) and isinstance(event.content, str)
+        messenger = host.node.messenger
+        try:
+            alert = SosService(messenger).send_alert(
+                messenger.context.find_own_position(), host.now_s, text=event.content, expiry_s=event.expiry_s
+            )
+        except (InputError, StorageError) as error:
+            self.runner.recorder.record_skip(event, str(error))
+        else:
+            notice_id = get_notice(alert.message).notice_id
+            self.runner.recorder.record_submission(event, alert.deliveries[0].message_id, notice_id)
         host.schedule_timer()
 
     def submit_callout(self, event: CalloutEvent) -> None:
