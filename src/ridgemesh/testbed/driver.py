@@ -22,6 +22,8 @@ class ModemControl(Protocol):
 
     def transmit_frame(self, frame: bytes) -> None: ...
 
+    def tune_frequency(self, frequency: int) -> None: ...
+
 
 class ScenarioDriver(Protocol):
     """Hosts the nodes of a scenario, by name. No method blocks.

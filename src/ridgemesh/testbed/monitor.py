@@ -45,6 +45,7 @@ class RunMonitor:
             record_discarded_frames=self.recorder.boundary.record_discarded_frames,
             record_outcomes=self.recorder.airtime.record_frame,
             record_signal_reports=self.recorder.record_signal_reports,
+            record_tuning=self.recorder.record_tuning,
         )
 
     def apply_event(self, event: Event) -> None:

@@ -50,6 +50,7 @@ class Recorder:
         self._scenario = scenario
         self._scheduler = scheduler
         self._trace_file = trace_file
+        self._frequencies: defaultdict[str, int] = defaultdict(int)
         self._early_events: defaultdict[bytes, list[Callable[[], None]]] = defaultdict(list)
         self._unmatched_shown: dict[bytes, tuple[str, str | dict[str, float]]] = {}
         self._backbone_counts_since_boot: dict[str, dict[str, int]] = {}
@@ -140,12 +141,19 @@ class Recorder:
 
     def record_transmission(self, name: str, frame: bytes) -> None:
         airtimes_s = self._classify_airtime(frame)
-        self._write_trace(name, "transmitted", frame=frame, control_s=round(airtimes_s.get("control", 0), 6))
+        control_s = round(airtimes_s.get("control", 0), 6)
+        self._write_trace(
+            name, "transmitted", frame=frame, frequency=self._frequencies[name], control_s=control_s
+        )
         self.boundary.record_transmission(name, frame)
         if self._scenario.is_measured(self._scheduler.now_s):
             self.node_airtimes_s[name] += self._scenario.radio.get_airtime_s(len(frame))
             for byte_class, airtime_s in airtimes_s.items():
                 self.class_airtimes_s[byte_class] += airtime_s
+
+    def record_tuning(self, name: str, frequency: int) -> None:
+        self._frequencies[name] = frequency
+        self._write_trace(name, "tuned", frequency=frequency)
 
     def record_signal_reports(
         self, name: str, frame: bytes, start_s: float, margins_db: dict[str, float]

@@ -162,6 +162,8 @@ class Controller:
                 recorder.boundary.record_uplink_packet(*arguments)
             case [ShardMessageType.TRANSMIT_FRAME, name, frame]:
                 modems[name].transmit_frame(frame)
+            case [ShardMessageType.TUNE_FREQUENCY, name, frequency]:
+                modems[name].tune_frequency(frequency)
             case [ShardMessageType.CONFIGURE_ACCESS, name, *settings]:
                 modems[name].configure_access(*settings)
             case [ShardMessageType.RECORD, method, arguments, keywords] if method.startswith("record_"):

@@ -1,6 +1,7 @@
 """Presents one modem of the radio medium to its node as a KISS TCP server."""
 
 import asyncio
+import logging
 from collections.abc import Callable
 
 from ridgemesh.daemon.connection import BoundedConnection
@@ -15,6 +16,8 @@ from ridgemesh.testbed.cluster.scheduler import RealTimeScheduler
 from ridgemesh.testbed.driver import ModemControl
 
 BUFFER_BYTES_MAX = 65_536  # Above any MTU, so that the medium itself refuses and counts oversized frames.
+
+_logger = logging.getLogger(__name__)
 
 
 class ModemServer:
@@ -57,6 +60,11 @@ class ModemServer:
         modem = self.modem
         if command == KissCommand.DATA:
             modem.transmit_frame(data)
+        elif command == KissCommand.FREQUENCY and len(data) == 1:
+            try:
+                modem.tune_frequency(data[0])
+            except ValueError as error:
+                _logger.warning("ignored a frequency command: %s", error)
         elif len(data) == 1:
             modem.configure_access(
                 data[0] if command == KissCommand.PERSISTENCE else modem.persistence,

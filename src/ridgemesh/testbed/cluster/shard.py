@@ -56,6 +56,9 @@ class _RemoteModem:
     def transmit_frame(self, frame: bytes) -> None:
         self._send_to_controller(ShardMessageType.TRANSMIT_FRAME, self._name, frame)
 
+    def tune_frequency(self, frequency: int) -> None:
+        self._send_to_controller(ShardMessageType.TUNE_FREQUENCY, self._name, frequency)
+
     def _reset_state(self) -> None:
         self.host = None
         self.persistence, self.slot_s, self.full_duplex = DEFAULT_PERSISTENCE, DEFAULT_SLOT_S, False

@@ -35,6 +35,7 @@ class ShardMessageType(IntEnum):
     POWER_OFF = auto()  # node name
     CONFIGURE_ACCESS = auto()  # node name, then as `SimulatedModem.configure_access`
     TRANSMIT_FRAME = auto()  # node name, frame
+    TUNE_FREQUENCY = auto()  # node name, frequency
     RECORD = auto()  # name of a `Recorder` method, its positional and its keyword arguments
     UPLINK_PACKET = auto()  # as `UplinkObserver.record_uplink_packet`
     DATABASE = auto()  # node name, its compressed SQLite database
