@@ -15,6 +15,7 @@ from ridgemesh.core.errors import InputError
 from ridgemesh.crypto.roster import Role
 from ridgemesh.testbed.scenario.generator import GeneratorOptions, generate_scenario
 from ridgemesh.testbed.scenario.model import load_scenario, parse_scenario
+from ridgemesh.testbed.sim.simulator import Simulator
 
 SEND = {"at_s": 1, "type": "send", "from": "handheld0", "to": "coordinator0", "text": "Copy"}
 LOCATION = {"lat": 46, "lon": 7, "altitude_m": 0, "accuracy_m": 5}
@@ -152,3 +153,21 @@ def test_any_field_value_is_accepted_or_named(field, value):
         assert len(parse_scenario(create_scenario_document(events=[event | {key: value}])).events) == 1
     except InputError as error:
         assert "scenario.events[0]" in str(error)
+
+
+def test_frequencies_and_loss_block_reach_the_nodes_and_the_medium():
+    options = GeneratorOptions(relays=2, gateways=1, handhelds=2, duration=0, frequencies=8, loss_block=64)
+    simulator = Simulator(parse_scenario(generate_scenario(options)))
+    medium = simulator.runner.medium
+    assert simulator.scenario.radio.frequency_count == medium.parameters.frequency_count == 8
+    assert medium.loss_block_bytes == 64
+
+
+@pytest.mark.parametrize("command", ["sim", "cluster"])
+@pytest.mark.parametrize("option", ["--plain-tnc", "--modem rnode"])
+def test_frequencies_are_refused_for_a_modem_that_cannot_retune(tmp_path, command, option):
+    path = tmp_path / "scenario.json"
+    path.write_text(json.dumps(create_scenario_document()))
+    result = CliRunner().invoke(main, f"{command} {path} --frequencies 8 {option}")
+    assert result.exit_code == 2
+    assert "8 frequencies require a retune" in result.output

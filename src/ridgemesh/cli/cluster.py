@@ -9,7 +9,7 @@ from ridgemesh.cli.output_files import check_output_paths, open_output
 from ridgemesh.cli.report_output import print_report
 from ridgemesh.cli.scenario_options import add_replay_options
 from ridgemesh.node.config import parse_tcp_address
-from ridgemesh.testbed.scenario.model import load_scenario
+from ridgemesh.testbed.scenario.model import configure_radio, load_scenario
 
 if TYPE_CHECKING:
     from ridgemesh.testbed.monitor import RunMonitor
@@ -61,6 +61,7 @@ def command(
     trace_path: Path | None,
     is_plain_tnc: bool,
     modem: str | None,
+    frequency_count: int | None,
     hubs: tuple[str, ...],
     shard_count: int | None,
     shard_index: int | None,
@@ -78,7 +79,7 @@ def command(
 
     _check_shard_options(shard_index, shard_count, controller, hubs)
     hub_addresses = [parse_tcp_address(hub) for hub in hubs]
-    scenario = load_scenario(scenario_path, modem)
+    scenario = configure_radio(load_scenario(scenario_path, modem), is_plain_tnc, frequency_count)
     check_output_paths([scenario_path], [trace_path])
     trace_file = open_output(trace_path)
     if controller is None or shard_count is None:

@@ -7,6 +7,7 @@ from pathlib import Path
 import click
 
 from ridgemesh.cli.output_files import OUTPUT_FILE
+from ridgemesh.core.ports import FREQUENCY_COUNT_MAX
 from ridgemesh.testbed.scenario.generator import GeneratorOptions
 from ridgemesh.testbed.sim.modems import MODEM_CLASSES
 
@@ -47,11 +48,17 @@ _REPLAY_PARAMETERS = (
         type=click.Choice(list(MODEM_CLASSES), case_sensitive=False),
         help="Model this modem's airtime, channel access, queue, latency and reports.",
     ),
+    click.option(
+        "--frequencies",
+        "frequency_count",
+        type=click.IntRange(1, FREQUENCY_COUNT_MAX),
+        help="The district's number of frequencies. Overrides the scenario's.",
+    ),
 )
 
 
 def add_replay_options(callback: _Callback) -> _Callback:
-    """Add the parameters `scenario_path`, `as_json`, `trace_path`, `is_plain_tnc` and `modem`."""
+    """Add the parameters that `sim` and `cluster` share."""
     for add_parameter in reversed(_REPLAY_PARAMETERS):
         callback = add_parameter(callback)
     return callback

@@ -15,7 +15,7 @@ from ridgemesh.crypto.roster import Role
 from ridgemesh.node.config import RADIO_ROLES
 from ridgemesh.testbed.report.battery import Battery
 from ridgemesh.testbed.report.run_html import render_run_html
-from ridgemesh.testbed.scenario.model import load_scenario
+from ridgemesh.testbed.scenario.model import configure_radio, load_scenario
 
 
 def _parse_batteries(values: Sequence[tuple[str, float, float, float]]) -> dict[Role, Battery]:
@@ -53,6 +53,7 @@ def command(
     trace_path: Path | None,
     is_plain_tnc: bool,
     modem: str | None,
+    frequency_count: int | None,
     html_path: Path | None,
     duty_cycle: float | None,
     batteries: dict[Role, Battery],
@@ -64,8 +65,7 @@ def command(
     from ridgemesh.testbed.sim.simulator import Simulator
 
     scenario = replace(load_scenario(scenario_path, modem), batteries=batteries)
-    if duty_cycle is not None:
-        scenario = replace(scenario, radio=replace(scenario.radio, duty_cycle_percent=duty_cycle))
+    scenario = configure_radio(scenario, is_plain_tnc, frequency_count, duty_cycle)
     check_output_paths([scenario_path], [trace_path, html_path])
     trace_file, html_file = open_output(trace_path), open_output(html_path)
     report = Simulator(scenario, trace_file, is_plain_tnc).run_scenario()

@@ -39,6 +39,7 @@ class RunMonitor:
             modem_class=get_modem_class(scenario.modem),
             is_plain_tnc=is_plain_tnc,
             fading=scenario.fading,
+            loss_block_bytes=scenario.loss_block_bytes,
             handheld_names=scenario.get_names(Role.HANDHELD),
             record_transmission=self.recorder.record_transmission,
             record_reception=self.recorder.boundary.record_reception,

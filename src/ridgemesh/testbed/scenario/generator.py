@@ -11,6 +11,7 @@ from random import Random
 from typing import Any
 
 from ridgemesh.core.errors import InputError
+from ridgemesh.core.ports import FREQUENCY_COUNT_MAX
 from ridgemesh.testbed.scenario.model import COMMAND_NAME, Scenario, parse_scenario
 from ridgemesh.testbed.scenario.schema import FORMAT_VERSION
 from ridgemesh.testbed.scenario.shapes import TeamMovement, load_prose
@@ -90,6 +91,8 @@ class GeneratorOptions:
     )
     field: bool = _define_option(False, "Both --moves and --fading.")
     command: bool = _define_option(False, "Messages go to and from `command` instead of named coordinators.")
+    frequencies: int = _define_option(1, "The district's number of frequencies.", 1)
+    loss_block: int = _define_option(0, "Apply a link's loss to each block of this many bytes in a frame.", 0)
     duty_cycle: float = _define_option(100.0, "Each radio's airtime limit, in percent of any hour.")
     modem: str = _define_option("", f"Replace the radio model's modem with {' or '.join(MODEM_CLASSES)}.")
     chain_length: int = _define_option(0, "Put relays in valleys, this many in a row behind a gateway.", 0)
@@ -108,6 +111,8 @@ class GeneratorOptions:
                 raise InputError(f"{option.name}={value} is below the minimum of {minimum}")
         if not 0.1 <= self.duty_cycle <= 100:
             raise InputError(f"duty_cycle={self.duty_cycle} is not from 0.1 to 100 percent")
+        if self.frequencies > FREQUENCY_COUNT_MAX:
+            raise InputError(f"frequencies={self.frequencies} exceeds the maximum of {FREQUENCY_COUNT_MAX}")
         if self.modem and self.modem not in MODEM_CLASSES:
             raise InputError(f"modem={self.modem!r} is not one of {', '.join(MODEM_CLASSES)}")
         if self.crowd and self.crowd not in CROWDS:
@@ -387,6 +392,10 @@ def apply_settings(document: JsonObject, options: GeneratorOptions) -> JsonObjec
     document = header | document | header
     if options.duty_cycle != 100:
         document["radio"] = document["radio"] | {"duty_cycle_percent": options.duty_cycle}
+    if options.frequencies != 1:
+        document["radio"] = document["radio"] | {"frequency_count": options.frequencies}
+    if options.loss_block:
+        document["loss_block_bytes"] = options.loss_block
     if options.modem:
         document["modem"] = options.modem
     if options.has_fading:

@@ -4,7 +4,7 @@ import gzip
 import json
 import zlib
 from collections.abc import Collection, Mapping
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -113,6 +113,7 @@ class Scenario:
     coordinates: dict[str, tuple[float, float]] = field(default_factory=dict)  # `lat`, `lon`; for display.
     fading: FadingParameters | None = None
     extra_preamble_s: float = 0  # Added to the airtime of every frame. Nodes are configured without it.
+    loss_block_bytes: int | None = None  # A link's loss applies to each block of this size in a frame.
     modem: str | None = None  # A key of `MODEM_CLASSES`, which `radio` then describes.
     batteries: dict[Role, Battery] = field(default_factory=dict)  # Those that differ from the defaults.
 
@@ -131,6 +132,25 @@ class Scenario:
 
     def get_names(self, *roles: Role) -> list[str]:
         return [name for name, role in self.roles.items() if role in roles]
+
+
+def configure_radio(
+    scenario: Scenario,
+    is_plain_tnc: bool = False,
+    frequency_count: int | None = None,
+    duty_cycle_percent: float | None = None,
+) -> Scenario:
+    """Return `scenario` with the given settings. Modems that cannot retune have only one frequency."""
+    radio = replace(
+        scenario.radio,
+        retune_s=None if is_plain_tnc else scenario.radio.retune_s,
+        frequency_count=frequency_count or scenario.radio.frequency_count,
+        duty_cycle_percent=duty_cycle_percent or scenario.radio.duty_cycle_percent,
+    )
+    if radio.frequency_count > 1 and not radio.can_retune:
+        modem = "a plain TNC" if is_plain_tnc else f"modem {scenario.modem!r}"
+        raise InputError(f"{radio.frequency_count} frequencies require a retune, which {modem} cannot do")
+    return replace(scenario, radio=radio)
 
 
 def _convert_object(value: object, fields_type: type[_T], path: str) -> _T:
@@ -322,6 +342,7 @@ def parse_scenario(document: object, modem: str | None = None) -> Scenario:
         },
         fading=FadingParameters(**asdict(fields.fading)) if fields.fading else None,
         extra_preamble_s=fields.extra_preamble_s or 0,
+        loss_block_bytes=fields.loss_block_bytes,
         modem=modem,
     )
 

@@ -4,6 +4,7 @@ from typing import Annotated, Any, Literal
 
 from msgspec import Meta, Struct, field
 
+from ridgemesh.core.ports import FREQUENCY_COUNT_MAX
 from ridgemesh.node.validation import Text
 
 FORMAT_VERSION = 1
@@ -35,6 +36,7 @@ class RadioFields(Struct):
     capture_db: _NonNegative
     sense_delay_s: _NonNegative
     duty_cycle_percent: Annotated[float, Meta(ge=0.1, le=100)] | None = None
+    frequency_count: Annotated[int, Meta(ge=1, le=FREQUENCY_COUNT_MAX)] | None = None
 
 
 class BackboneParameters(Struct, frozen=True):
@@ -89,6 +91,7 @@ class ScenarioFields(Struct):
     events: list[Any]  # An `EventHeader`, and the fields of its type.
     fading: FadingFields | None = None
     extra_preamble_s: _NonNegative | None = None
+    loss_block_bytes: _Size | None = None
     modem: str | None = None
 
 

@@ -13,7 +13,15 @@ from ridgemesh.testbed.scenario.uplinks import list_names
 
 # The options that `replace_traffic` reads. The others describe a generated district.
 TRAFFIC_OPTION_NAMES = {"seed", "load", "warmup", "duration", "drain", "team_size", "trackers"}
-TRAFFIC_OPTION_NAMES |= {"extra_uplinks", "fading", "command", "duty_cycle", "modem"}
+TRAFFIC_OPTION_NAMES |= {
+    "extra_uplinks",
+    "fading",
+    "command",
+    "frequencies",
+    "loss_block",
+    "duty_cycle",
+    "modem",
+}
 _FIX_DEVIATION_DEGREES = 0.0005
 
 

@@ -15,7 +15,7 @@ from ridgemesh.node.factory import create_node
 from ridgemesh.node.gateway import GatewayNode
 from ridgemesh.testbed.runner import ScenarioRunner
 from ridgemesh.testbed.scenario.district import create_district
-from ridgemesh.testbed.scenario.model import CalloutEvent, Scenario, SendEvent
+from ridgemesh.testbed.scenario.model import CalloutEvent, Scenario, SendEvent, configure_radio
 from ridgemesh.testbed.scenario.schema import Disk
 from ridgemesh.testbed.sim.flash import SimulatedFlash
 from ridgemesh.testbed.sim.host import NodeFactory, SimulatedHost
@@ -40,7 +40,7 @@ class Simulator:
         is_plain_tnc: bool = False,
         node_factory: NodeFactory = create_node,
     ) -> None:
-        self.scenario = scenario
+        self.scenario = scenario = configure_radio(scenario, is_plain_tnc)
         self.district = create_district(scenario)
         self.scheduler = VirtualScheduler()
         self.runner: ScenarioRunner = ScenarioRunner(
