@@ -13,6 +13,7 @@ from ridgemesh.radio.wire.routing_items import DEPTH_MAX, UPTIME_MAX_S, UPTIME_S
 NEIGHBOR_COUNT_MAX = {Role.HANDHELD: 8, Role.RELAY: 40, Role.GATEWAY: 32}
 DENSITY_MAX = 18
 DENSE_INTERVAL_S = 300.0
+UNKNOWN_SEQUENCE = -1  # As `Frame.sequence`: this node listens only part of the time, so a gap is no loss.
 
 _INITIAL_INTERVAL_S = 100.0  # Until a beacon is heard.
 # A handheld follows the shadowing of its links. A relay averages over it, because its moves cost airtime.
@@ -91,13 +92,16 @@ def _compute_miss_suspicion(neighbor: Neighbor) -> float:
 
 
 class LinkEstimator:
-    """`interference` is the share of frames that this node misses on strong links."""
+    """`interference` is the share of frames that this node misses on strong links.
+
+    The neighbor with `pinned_address` is never evicted, overdue or lost. Channel access monitors that link.
+    """
 
     def __init__(self, context: RadioContext, now_s: float) -> None:
         is_handheld = self._is_handheld = context.role is Role.HANDHELD
         capacity = NEIGHBOR_COUNT_MAX[context.role]
         self._table = AddressTable(
-            context.arena, "radio_neighbors", capacity, f"dffeBBBee?edeBH{DEPTH_MAX}p", Neighbor
+            context.arena, "radio_neighbors", capacity, f"dffeBBbee?edeBH{DEPTH_MAX}p", Neighbor
         )
         self._time_scale = context.time_scale
         self._memory_s = (_HANDHELD_MEMORY_S if is_handheld else _RELAY_MEMORY_S) * context.time_scale
@@ -106,6 +110,7 @@ class LinkEstimator:
         self._startup_end_s = now_s + _STARTUP_S * context.time_scale
         self._context = context
         self.interference = 0.0
+        self.pinned_address = 0
         self.get_neighbor = self._table.get_record
 
     def __iter__(self) -> Iterator[Neighbor]:
@@ -145,6 +150,7 @@ class LinkEstimator:
             _, heard_s, previous_db, reception, failure_count, _, sample_count, sequence = previous[:8]
             retained_share = math.exp((heard_s - now_s) / self._memory_s)
             missed_count = (frame.sequence - sequence - 1) % SEQUENCE_MODULUS
+            missed_count *= UNKNOWN_SEQUENCE not in (frame.sequence, sequence)
             sample_count = min(sample_count + 1, 255)
             if previous_db == previous_db:  # Not NaN.
                 mean_db += min(1 - 1 / sample_count, retained_share) * (previous_db - mean_db)
@@ -212,10 +218,10 @@ class LinkEstimator:
             path=beacon.path,
         )
 
-    def _rank_neighbor(self, neighbor: Neighbor, now_s: float) -> tuple[bool, float]:
+    def _rank_neighbor(self, neighbor: Neighbor, now_s: float) -> tuple[bool, bool, float]:
         """A full table evicts the neighbor with the highest rank."""
         is_unusable = not neighbor.has_uplink or self.is_lost(neighbor, now_s)
-        return is_unusable, self.compute_link_cost(neighbor, now_s)
+        return neighbor.address != self.pinned_address, is_unusable, self.compute_link_cost(neighbor, now_s)
 
     def record_ack(self, address: int) -> None:
         if (neighbor := self._table.get_record(address)) and neighbor.failure_count:
@@ -241,11 +247,15 @@ class LinkEstimator:
 
     def _compute_suspicion(self, neighbor: Neighbor, now_s: float) -> float:
         """Silence means failure only as far as this node has been able to hear the neighbor."""
+        if neighbor.address == self.pinned_address:
+            return 0.0
         miss_count = (now_s - neighbor.heard_s) / (neighbor.interval_s * self._time_scale)
         return (miss_count + neighbor.miss_count) * _compute_miss_suspicion(neighbor)
 
     def are_all_lost(self, now_s: float) -> bool:
         """The joint silence of many neighbors is evidence sooner than that of each."""
+        if self.get_neighbor(self.pinned_address):
+            return False
         silence_s = (now_s - max((other.heard_s for other in self), default=now_s)) / self._time_scale
         if any(other.interval_s > max(silence_s, DENSE_INTERVAL_S) for other in self):
             return False  # In a dense district, a short interval dates from the relay's boot.

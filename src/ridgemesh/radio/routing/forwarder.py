@@ -155,6 +155,12 @@ class Forwarder:
         if accepted_count == len(hops) and (next_hop == own_address or self._is_whole(frame)):
             self._link.acknowledge_frame(frame, now_s)
 
+    def accept_hops(self, frame: Frame, now_s: float) -> bool:
+        """Take each packet of `frame` at a relay, whatever its backlog. Return whether all found room."""
+        router = self._router
+        assert isinstance(router, RelayRouter)
+        return sum(self._accept_hop(router, hop, frame, now_s) for hop in frame.hops) == len(frame.hops)
+
     def receive_passed_frame(self, frame: Frame, now_s: float) -> None:
         """Take the packets of an upward `frame` of this tree, which another gateway has overheard."""
         router = self._router

@@ -35,6 +35,7 @@ _UPDATE_WINDOW_S = 10.0
 _UPDATE_WINDOW_PER_MEMBER_S = 1.0  # When every handheld has the same reason for an update.
 _UPDATE_WINDOW_MAX_S = 600.0
 _FAILOVER_WINDOW_S = 120.0  # When a relay is silent although this handheld has not moved.
+_PREFERRED_UPDATE_DELAY_S = 20.0, 40.0  # An acknowledged packet within this time replaces the update.
 _PAGING_INTERVAL_S = 150.0  # An earlier paging request is a copy of the last.
 _SEARCH_INTERVAL_S = 300.0, 500.0  # Without a relay. A dense district's beacons are rarer.
 _DENSE_WINDOW_COUNT = 1.8  # For the first updates, with their announces, where all relays share a channel.
@@ -93,6 +94,21 @@ class HandheldRouter(Router):
         parent = self.neighbors.get_neighbor(self.parent)
         return estimate_busy_share(parent.interval_s) if parent else 1.0
 
+    def set_preferred_parent(self, address: int, now_s: float) -> None:
+        if address == self.preferred_parent:
+            return
+        super().set_preferred_parent(address, now_s)
+        self.select_relay(now_s)
+        if not address:
+            self.timer_s = now_s
+            return
+        self.solicitor.stop_soliciting()
+        if address != self.registered_relay:
+            self._has_new_route = True
+            due_s = now_s + self._context.draw_delay_s(*_PREFERRED_UPDATE_DELAY_S)
+            self._update_due_s = min(self._update_due_s, due_s)
+            self.timer_s = min(self.timer_s, due_s)
+
     def can_reach(self, destination: int, now_s: float) -> bool:
         if destination == NEARBY_ADDRESS or self._peers.get_record(destination):
             return True
@@ -105,7 +121,8 @@ class HandheldRouter(Router):
     def _search_route(self, destination: int, due_s: float) -> None:
         if self._context.is_handheld(destination):
             self._search_target = destination
-        self.solicitor.start_soliciting(self._search_target, 1, due_s)
+        if not self.preferred_parent:
+            self.solicitor.start_soliciting(self._search_target, 1, due_s)
 
     def select_relay(self, now_s: float, has_fragments: bool = False) -> None:
         """Fragments are reassembled at the root, so the relay of the first is preferred for the others."""
@@ -166,7 +183,7 @@ class HandheldRouter(Router):
                 self._direct_source *= hop.packet.source != self._direct_source
         known = self.neighbors.get_neighbor(sender)
         has_booted = frame.beacon is not None and frame.beacon.uptime_s < _BOOT_UPTIME_S
-        if not has_booted and self._indicates_move(known, margin_db, now_s):
+        if not (has_booted or self.preferred_parent) and self._indicates_move(known, margin_db, now_s):
             self._appearance_s, self._newest_relay = now_s, sender
             self._missing_frame_count = _CLEAR_FRAME_COUNT if margin_db is None else 1
         previous = self.neighbors.record_frame(frame, margin_db, now_s)
@@ -344,7 +361,7 @@ class HandheldRouter(Router):
         self.neighbors.remove_silent_neighbors(now_s)
         best = self._find_best_parent(self.neighbors, _HANDHELD_HYSTERESIS, now_s)
         if not best or self.neighbors.are_all_lost(now_s):
-            if not self.parent:
+            if not (self.parent or self.preferred_parent):
                 self.solicitor.start_soliciting(ANY_RELAY, 1, now_s)
             self.parent, self.timer_s = 0, now_s + context.draw_delay_s(*_SEARCH_INTERVAL_S)
             return []
@@ -375,6 +392,8 @@ class HandheldRouter(Router):
     def _needs_update(self, best_address: int, now_s: float) -> bool:
         registered, best = map(self.neighbors.get_neighbor, (self.registered_relay, best_address))
         assert best is not None
+        if self.preferred_parent and registered:  # `set_preferred_parent` has scheduled any update.
+            return False
         if registered is None:
             return self._update_due_s > now_s + _UPDATE_WINDOW_MAX_S * self._context.time_scale
         if self.neighbors.is_lost(registered, now_s):

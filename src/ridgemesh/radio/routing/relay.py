@@ -102,6 +102,10 @@ class RelayRouter(Router):
             self.command_reach.clear_peers()
         self._update_parent(now_s)
 
+    def set_preferred_parent(self, address: int, now_s: float) -> None:
+        super().set_preferred_parent(address, now_s)
+        self._update_parent(now_s)
+
     def create_advertisement(self, congestion_level: float, now_s: float) -> Advertisement:
         parent = self.neighbors.get_neighbor(self.parent)
         root_cost = self._root_cost + _DEGRADED_ROOT_COST * self.is_uplink_degraded
@@ -141,7 +145,7 @@ class RelayRouter(Router):
             and self._path_id not in neighbor.path
             and len(neighbor.path) + 1 < DEPTH_MAX
             and (
-                neighbor.address == self.parent
+                neighbor.address in (self.parent, self.preferred_parent)
                 or not (
                     self._is_stale(neighbor, silent_neighbors, now_s) or self._is_refuted(neighbor, now_s)
                 )

@@ -51,6 +51,17 @@ class Router(ABC):
     def busy_share(self) -> float:
         """The share of time in which the channel of this node's cell has lately been in use."""
 
+    @property
+    def preferred_parent(self) -> int:
+        return self.neighbors.pinned_address
+
+    def set_preferred_parent(self, address: int, now_s: float) -> None:
+        """Make the relay `address` the only candidate for `parent`, or with 0, choose freely again.
+
+        The caller monitors that link. A relay has no parent while the route through `address` is unusable.
+        """
+        self.neighbors.pinned_address = address
+
     def list_ancestors(self) -> list[int]:
         """Return the relays from the parent to the root. A shared path id names its first relay."""
         if (parent := self.neighbors.get_neighbor(self.parent)) is None:
@@ -93,7 +104,7 @@ class Router(ABC):
                 neighbor.address,
             )
             for neighbor in candidates
-            if not self.neighbors.is_lost(neighbor, now_s)
+            if self.preferred_parent in (0, neighbor.address) and not self.neighbors.is_lost(neighbor, now_s)
         ]
         return min(ranks)[-1] if ranks else 0
 

@@ -32,7 +32,7 @@ class SecondaryRoute:
     def select_next_hop(self, parent: int, children: Container[int], now_s: float) -> None:
         reach, parent_record = self._command_reach, self._neighbors.get_neighbor(parent)
         self.next_hop, self.is_advertised = 0, False
-        if parent_record is None or reach.lacks_command(parent):
+        if parent_record is None or self._neighbors.pinned_address or reach.lacks_command(parent):
             return
         ranks = []
         for other in self._neighbors:
