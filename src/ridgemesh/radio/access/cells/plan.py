@@ -1,10 +1,22 @@
 """One relay's share of the district's plan. `radio.planning` computes the shares."""
 
 import math
+import struct
 from typing import NamedTuple
 
-FREQUENCY_COUNT_MAX = 16
-CHILD_COUNT_MAX = 12
+from ridgemesh.core.errors import MalformedPacketError
+
+CHILD_COUNT_MAX = 8
+
+# version, effective time, period, parent, backup parent, root, frequency and the parent's,
+# depth and the backup's frequency, path cost, utilization, neighbors' frequencies
+_HEADER = struct.Struct(">HIHHHHBBBBH")
+_APPOINTMENT = struct.Struct(">HBB")  # child, offset, deadline
+_PERIOD_STEPS_PER_S = 100
+_STEPS_PER_PERIOD = 256
+_COST_STEPS, _UTILIZATION_STEPS = 16, 128
+
+PLAN_BYTES_MAX = _HEADER.size + (1 + CHILD_COUNT_MAX) * _APPOINTMENT.size
 
 
 class Appointment(NamedTuple):
@@ -38,3 +50,59 @@ class RelayPlan(NamedTuple):
         """Return the first mesh time from `mesh_time_s` at which `appointment` starts."""
         first_s = self.effective_s + appointment.offset_s
         return first_s + self.period_s * math.ceil((mesh_time_s - first_s) / self.period_s)
+
+
+def encode_relay_plan(plan: RelayPlan) -> bytes:
+    """Round `effective_s` to seconds, and appointments to 1/256 of the period. Costs and depths saturate."""
+    header = _HEADER.pack(
+        plan.version,
+        round(plan.effective_s),
+        round(plan.period_s * _PERIOD_STEPS_PER_S),
+        plan.parent,
+        plan.backup_parent,
+        plan.root,
+        plan.frequency << 4 | plan.parent_frequency,
+        min(plan.depth, 15) << 4 | plan.backup_frequency,
+        min(round(plan.path_cost * _COST_STEPS), 0xFF),
+        min(round(plan.utilization * _UTILIZATION_STEPS), 0xFF),
+        plan.neighbor_frequency_mask,
+    )
+    step_s = plan.period_s / _STEPS_PER_PERIOD
+    return header + b"".join(
+        _APPOINTMENT.pack(child, round(offset_s / step_s) % _STEPS_PER_PERIOD, round(deadline_s / step_s))
+        for child, offset_s, deadline_s in filter(None, (plan.appointment, *plan.children))
+    )
+
+
+def parse_relay_plan(data: bytes) -> RelayPlan:
+    try:
+        version, effective_s, period, parent, backup, root, frequencies, depth, cost, utilization, mask = (
+            _HEADER.unpack_from(data)
+        )
+        step_s = period / _PERIOD_STEPS_PER_S / _STEPS_PER_PERIOD
+        appointments = [
+            Appointment(child, offset * step_s, deadline * step_s)
+            for child, offset, deadline in _APPOINTMENT.iter_unpack(data[_HEADER.size :])
+        ]
+    except struct.error as error:
+        raise MalformedPacketError(f"a relay's plan cannot have {len(data)} bytes") from error
+    child_count = len(appointments) - bool(parent)
+    if period < _PERIOD_STEPS_PER_S or not 0 <= child_count <= CHILD_COUNT_MAX:
+        raise MalformedPacketError(f"a relay's plan cannot have {period=} and {child_count=}")
+    return RelayPlan(
+        version=version,
+        effective_s=float(effective_s),
+        frequency=frequencies >> 4,
+        period_s=period / _PERIOD_STEPS_PER_S,
+        parent=parent,
+        parent_frequency=frequencies & 0x0F,
+        appointment=appointments[0] if parent else None,
+        children=tuple(appointments[bool(parent) :]),
+        backup_parent=backup,
+        backup_frequency=depth & 0x0F,
+        root=root,
+        depth=depth >> 4,
+        path_cost=cost / _COST_STEPS,
+        utilization=utilization / _UTILIZATION_STEPS,
+        neighbor_frequency_mask=mask,
+    )

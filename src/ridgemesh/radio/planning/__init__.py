@@ -1,0 +1,1 @@
+"""The planner of cells: trees, frequencies, periods and appointments. It runs on a coordinator."""

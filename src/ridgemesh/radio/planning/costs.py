@@ -1,0 +1,96 @@
+"""The planner's model of a relay's time. journal/cell-planning.md says how the constants were tuned."""
+
+import math
+from dataclasses import dataclass, replace
+
+from ridgemesh.core.ports import RadioParameters
+
+_TUNED_BITRATE_BPS = 1000
+_POLL_HEADER_BYTES, _RESPONSE_HEADER_BYTES, _CELL_HEADER_BYTES = 11, 9, 13
+_PROCESSING_S = _TRANSMIT_JITTER_S = 0.02
+_PRICED_UTILIZATION_MAX = 1.3
+_SCARCE_FREQUENCY_COUNT = 5
+
+
+@dataclass(frozen=True, slots=True)
+class PlannerSettings:
+    """Costs are in the unit of a cell's price, by which handhelds select their cells."""
+
+    # The time that one message and its proof take in a cell, and at each end of a link.
+    cell_message_s: float = 1.39
+    link_message_s: float = 0.762
+    exchange_s: float = 1.04  # An empty poll and its response.
+    exchanges_per_visit: float = 1.42
+    cell_frame_s: float = 0.584  # An empty cell frame, until its window opens.
+
+    price_gain: float = 1.92
+    price_power: float = 4.41
+    hop_cost: float = 0.16
+    depth_gain: float = 0.5  # Each further link of a path weighs this much more.
+    weak_link_cost: float = 4.04
+    weak_link_scale_db: float = 2.5
+    weak_handheld_cost: float = 9.0
+    weak_handheld_scale_db: float = 3.29
+
+    link_conflict_weight: float = 1.5  # Of a handheld behind a link, relative to one in the cell.
+    two_hop_conflict: float = 0.1
+    idle_duty: float = 0.05  # The share of time in which an empty cell transmits.
+
+    # A tree's period is the shortest that keeps its relays within `period_utilization`. The lower limit
+    # rises from `period_idle_s` without load to `period_min_s` at `period_load_per_hour`.
+    period_utilization: float = 0.72
+    period_idle_s: float = 6.0
+    period_min_s: float = 13.4
+    period_max_s: float = 15.8
+    period_load_per_hour: float = 11_000
+    period_spread: float = 0.07  # Unequal periods keep two trees from colliding in every period.
+
+    spacing: float = 1.16  # Between appointments, relative to the expected payload.
+    spacing_gain: float = 2.0  # Widens the spacing before a child that is busier than its parent.
+    child_offset: float = 0.761  # The share of a visit's expected payload after which the children are due.
+    deadline_share_min: float = 0.35  # Of the period.
+    deadline_share_max: float = 0.666
+
+    def compute_price(self, utilization: float) -> float:
+        """Return the cost of one further second of work for a relay at `utilization`."""
+        return self.price_gain * math.pow(min(utilization, _PRICED_UTILIZATION_MAX), self.price_power)
+
+    def compute_link_cost(self, level_db: float) -> float:
+        weak_cost = self.weak_link_cost * math.exp(-level_db / self.weak_link_scale_db)
+        return self.hop_cost + weak_cost + 10 * math.exp(-level_db)
+
+    def compute_access_cost(self, level_db: float) -> float:
+        return self.weak_handheld_cost * math.exp(-level_db / self.weak_handheld_scale_db)
+
+
+def estimate_attempt_count(level_db: float) -> float:
+    """Return the expected transmissions of one frame on a link between relays."""
+    return 1 / (1 - min(0.9, 0.03 + 0.87 * math.exp((0.5 - level_db) / 2.5)))
+
+
+def create_planner_settings(parameters: RadioParameters, frequency_count: int) -> PlannerSettings:
+    defaults, scale = PlannerSettings(), _TUNED_BITRATE_BPS / parameters.bitrate_bps
+    latency_min_s = parameters.latency_s + _PROCESSING_S
+    latency_max_s = latency_min_s + parameters.jitter_s
+    headers_s = sum(map(parameters.get_airtime_s, (_POLL_HEADER_BYTES, _RESPONSE_HEADER_BYTES)))
+    settings = replace(
+        defaults,
+        cell_message_s=defaults.cell_message_s * scale,
+        link_message_s=defaults.link_message_s * scale,
+        exchange_s=headers_s + latency_min_s + latency_max_s + _TRANSMIT_JITTER_S,
+        cell_frame_s=parameters.get_airtime_s(_CELL_HEADER_BYTES) + latency_max_s,
+    )
+    if frequency_count > _SCARCE_FREQUENCY_COUNT:
+        return settings
+    # Neighbors then share frequencies, so a link needs the margin to capture its receiver.
+    return replace(
+        settings,
+        price_gain=1.5,
+        hop_cost=0.21,
+        weak_link_scale_db=4.6,
+        weak_handheld_scale_db=4.1,
+        two_hop_conflict=0.137,
+        period_idle_s=9.0,
+        period_min_s=11.4,
+        period_max_s=17.9,
+    )

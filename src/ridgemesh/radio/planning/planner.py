@@ -1,0 +1,88 @@
+"""Computes a district's plan, as a pure function of a survey, a load and a random generator."""
+
+from collections.abc import Mapping
+from random import Random
+from typing import NamedTuple
+
+from ridgemesh.core.errors import InputError
+from ridgemesh.core.ports import FREQUENCY_COUNT_MAX
+from ridgemesh.radio.access.cells.plan import RelayPlan, encode_relay_plan, parse_relay_plan
+from ridgemesh.radio.planning.appointments import choose_period_s, compute_utilization, iterate_appointments
+from ridgemesh.radio.planning.costs import PlannerSettings
+from ridgemesh.radio.planning.frequencies import assign_frequencies, compute_conflicts
+from ridgemesh.radio.planning.survey import Survey
+from ridgemesh.radio.planning.trees import Forest, PlannedRelay
+
+# With fewer, neighboring cells destroy each other's frames, and contention carries more.
+FREQUENCY_COUNT_MIN = 3
+
+_SAME_TREE_BACKUP_COST = 1.0
+
+
+class CellPlan(NamedTuple):
+    shares: dict[int, RelayPlan]  # By short address. A relay with no surveyed path to a root has none.
+    cells: dict[int, int]  # The relay that each handheld is expected to select.
+
+
+def create_plan(
+    survey: Survey,
+    load_per_hour: float,
+    frequency_count: int,
+    settings: PlannerSettings,
+    random: Random,
+    version: int = 1,
+    effective_s: float = 0.0,
+) -> CellPlan:
+    if not FREQUENCY_COUNT_MIN <= frequency_count <= FREQUENCY_COUNT_MAX:
+        raise InputError(
+            f"cells need {FREQUENCY_COUNT_MIN} to {FREQUENCY_COUNT_MAX} frequencies, not {frequency_count}"
+        )
+    forest = Forest(survey, load_per_hour, settings)
+    forest.optimize(random)
+    frequencies = assign_frequencies(forest, compute_conflicts(survey, forest), frequency_count, random)
+    shares: dict[int, RelayPlan] = {}
+    for root in forest.roots:
+        period_s = choose_period_s(forest, root, load_per_hour, random)
+        template = RelayPlan(version, effective_s, 0, period_s, root=root.address)
+        shares |= _create_tree_shares(survey, forest, frequencies, template, random)
+    return CellPlan(shares, {handheld: cell.address for handheld, cell in forest.cells.items()})
+
+
+def _create_tree_shares(
+    survey: Survey, forest: Forest, frequencies: Mapping[int, int], template: RelayPlan, random: Random
+) -> dict[int, RelayPlan]:
+    root, period_s = forest.relays[template.root], template.period_s
+    appointments = list(iterate_appointments(forest, root, period_s, period_s * random.random()))
+    shares = {}
+    for relay in root.iterate_subtree():
+        parent, backup = relay.parent.address if relay.parent else 0, _select_backup_parent(forest, relay)
+        children = {child.address for child in relay.children}
+        audible = survey.relay_levels_db[relay.address].keys() & frequencies.keys()
+        share = template._replace(
+            frequency=frequencies[relay.address],
+            parent=parent,
+            parent_frequency=frequencies.get(parent, 0),
+            appointment=next((visit for visit in appointments if visit.child == relay.address), None),
+            children=tuple(visit for visit in appointments if visit.child in children),
+            backup_parent=backup,
+            backup_frequency=frequencies.get(backup, 0),
+            depth=len(relay.list_path()) - 1,
+            path_cost=relay.path_cost,
+            utilization=compute_utilization(forest, relay, period_s),
+            neighbor_frequency_mask=sum({1 << frequencies[peer] for peer in audible}),
+        )
+        shares[relay.address] = parse_relay_plan(encode_relay_plan(share))  # With the radio's resolution.
+    return shares
+
+
+def _select_backup_parent(forest: Forest, relay: PlannedRelay) -> int:
+    """Return the cheapest neighbor whose path avoids `relay` and its parent, or 0. Prefer another tree."""
+    root = relay.list_path()[-1]
+    candidates = []
+    for address, (link_cost, _) in relay.links.items():
+        if (peer := forest.relays.get(address)) and {relay, relay.parent}.isdisjoint(
+            path := peer.list_path()
+        ):
+            cost = link_cost + forest.compute_cell_price(peer) + _SAME_TREE_BACKUP_COST * (path[-1] is root)
+            candidates.append((cost, address))
+    return min(candidates, default=(0, 0))[1]
