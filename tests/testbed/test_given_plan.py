@@ -9,7 +9,9 @@ from ridgemesh.testbed.sim.medium import RadioLink
 
 
 def test_plan_follows_earlier_moves_and_foresees_no_later_one():
-    options = GeneratorOptions(seed=825, relays=5, gateways=2, handhelds=12, outsiders=0, duration=60)
+    options = GeneratorOptions(
+        seed=825, relays=5, gateways=2, handhelds=12, outsiders=0, duration=60, frequencies=8
+    )
     scenario = parse_scenario(generate_scenario(options))
     addresses = create_district(scenario).short_addresses
     relays, handheld = scenario.get_names(*ROUTER_ROLES), scenario.links[-1].b
@@ -19,6 +21,6 @@ def test_plan_follows_earlier_moves_and_foresees_no_later_one():
             SetLinksEvent(0, installation_s + delay_s, handheld, [RadioLink(handheld, name, 9, 0)])
             for delay_s, name in [(-1, relay), (1, relays[2])]
         ]
-        plan = create_given_plan(replace(scenario, events=moves), addresses, 8, 900)
+        plan = create_given_plan(replace(scenario, events=moves), addresses, 900)
         assert plan.shares.keys() == {addresses[name] for name in relays}
         assert plan.cells[addresses[handheld]] == addresses[relay]

@@ -80,6 +80,8 @@ def command(
     _check_shard_options(shard_index, shard_count, controller, hubs)
     hub_addresses = [parse_tcp_address(hub) for hub in hubs]
     scenario = configure_radio(load_scenario(scenario_path, modem), is_plain_tnc, frequency_count)
+    if scenario.has_given_plan:
+        raise click.UsageError("only `ridgemesh sim` can replay a scenario with given_plan")
     check_output_paths([scenario_path], [trace_path])
     trace_file = open_output(trace_path)
     if controller is None or shard_count is None:

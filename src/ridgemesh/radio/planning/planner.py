@@ -24,6 +24,13 @@ class CellPlan(NamedTuple):
     cells: dict[int, int]  # The relay that each handheld is expected to select.
 
 
+def check_frequency_count(frequency_count: int) -> None:
+    if not FREQUENCY_COUNT_MIN <= frequency_count <= FREQUENCY_COUNT_MAX:
+        raise InputError(
+            f"cells need {FREQUENCY_COUNT_MIN} to {FREQUENCY_COUNT_MAX} frequencies, not {frequency_count}"
+        )
+
+
 def create_plan(
     survey: Survey,
     load_per_hour: float,
@@ -33,10 +40,7 @@ def create_plan(
     version: int = 1,
     effective_s: float = 0.0,
 ) -> CellPlan:
-    if not FREQUENCY_COUNT_MIN <= frequency_count <= FREQUENCY_COUNT_MAX:
-        raise InputError(
-            f"cells need {FREQUENCY_COUNT_MIN} to {FREQUENCY_COUNT_MAX} frequencies, not {frequency_count}"
-        )
+    check_frequency_count(frequency_count)
     forest = Forest(survey, load_per_hour, settings)
     forest.optimize(random)
     frequencies = assign_frequencies(forest, compute_conflicts(survey, forest), frequency_count, random)

@@ -92,6 +92,7 @@ class GeneratorOptions:
     field: bool = _define_option(False, "Both --moves and --fading.")
     command: bool = _define_option(False, "Messages go to and from `command` instead of named coordinators.")
     frequencies: int = _define_option(1, "The district's number of frequencies.", 1)
+    given_plan: bool = _define_option(False, "The simulator gives the relays a plan of cells, at no airtime.")
     loss_block: int = _define_option(0, "Apply a link's loss to each block of this many bytes in a frame.", 0)
     duty_cycle: float = _define_option(100.0, "Each radio's airtime limit, in percent of any hour.")
     modem: str = _define_option("", f"Replace the radio model's modem with {' or '.join(MODEM_CLASSES)}.")
@@ -394,6 +395,8 @@ def apply_settings(document: JsonObject, options: GeneratorOptions) -> JsonObjec
         document["radio"] = document["radio"] | {"duty_cycle_percent": options.duty_cycle}
     if options.frequencies != 1:
         document["radio"] = document["radio"] | {"frequency_count": options.frequencies}
+    if options.given_plan:
+        document["given_plan"] = True
     if options.loss_block:
         document["loss_block_bytes"] = options.loss_block
     if options.modem:

@@ -113,6 +113,7 @@ class Scenario:
     coordinates: dict[str, tuple[float, float]] = field(default_factory=dict)  # `lat`, `lon`; for display.
     fading: FadingParameters | None = None
     extra_preamble_s: float = 0  # Added to the airtime of every frame. Nodes are configured without it.
+    has_given_plan: bool = False  # The simulator gives the relays a plan of cells.
     loss_block_bytes: int | None = None  # A link's loss applies to each block of this size in a frame.
     modem: str | None = None  # A key of `MODEM_CLASSES`, which `radio` then describes.
     batteries: dict[Role, Battery] = field(default_factory=dict)  # Those that differ from the defaults.
@@ -342,6 +343,7 @@ def parse_scenario(document: object, modem: str | None = None) -> Scenario:
         },
         fading=FadingParameters(**asdict(fields.fading)) if fields.fading else None,
         extra_preamble_s=fields.extra_preamble_s or 0,
+        has_given_plan=fields.given_plan,
         loss_block_bytes=fields.loss_block_bytes,
         modem=modem,
     )

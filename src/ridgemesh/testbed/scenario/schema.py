@@ -91,6 +91,7 @@ class ScenarioFields(Struct):
     events: list[Any]  # An `EventHeader`, and the fields of its type.
     fading: FadingFields | None = None
     extra_preamble_s: _NonNegative | None = None
+    given_plan: bool = False
     loss_block_bytes: _Size | None = None
     modem: str | None = None
 

@@ -18,6 +18,7 @@ TRAFFIC_OPTION_NAMES |= {
     "fading",
     "command",
     "frequencies",
+    "given_plan",
     "loss_block",
     "duty_cycle",
     "modem",

@@ -11,13 +11,18 @@ from random import Random
 from ridgemesh.core.lora import MARGIN_DB_MAX
 from ridgemesh.crypto.roster import Role
 from ridgemesh.node.config import ROUTER_ROLES
+from ridgemesh.node.relay import RouterNode
+from ridgemesh.radio.access.cells.plan import RelayPlan
 from ridgemesh.radio.planning.costs import create_planner_settings
-from ridgemesh.radio.planning.planner import CellPlan, create_plan
+from ridgemesh.radio.planning.planner import CellPlan, check_frequency_count, create_plan
 from ridgemesh.radio.planning.survey import Survey
 from ridgemesh.testbed.scenario.district import create_random
 from ridgemesh.testbed.scenario.model import Scenario, SendEvent, SetLinksEvent
+from ridgemesh.testbed.sim.host import SimulatedHost
 from ridgemesh.testbed.sim.medium import RadioLink, index_links
+from ridgemesh.testbed.sim.scheduler import Scheduler
 
+PLAN_NOTE = "given by the testbed, not learned over the air"
 NOTICE_S = 120  # From the installation of a plan until it takes effect.
 
 _RELAY_ERROR_DB, _HANDHELD_ERROR_DB = 1.0, 3.0  # Standard deviations.
@@ -66,9 +71,7 @@ def _list_links(scenario: Scenario, time_s: float) -> list[RadioLink]:
     return links
 
 
-def create_given_plan(
-    scenario: Scenario, short_addresses: Mapping[str, int], frequency_count: int, effective_s: float
-) -> CellPlan:
+def create_given_plan(scenario: Scenario, short_addresses: Mapping[str, int], effective_s: float) -> CellPlan:
     """Plan for the links at `get_installation_s` and the measured load. `effective_s` is a mesh time."""
     links = _list_links(scenario, get_installation_s(scenario))
     random = create_random(scenario.seed, "plan")
@@ -81,5 +84,40 @@ def create_given_plan(
         isinstance(event, SendEvent) and scenario.is_measured(event.at_s) for event in scenario.events
     )
     load_per_hour = 3600 * send_count / max(scenario.duration_s, 1)
+    frequency_count = scenario.radio.frequency_count
     settings = create_planner_settings(scenario.radio, frequency_count)
     return create_plan(survey, load_per_hour, frequency_count, settings, random, effective_s=effective_s)
+
+
+class GivenPlanInstaller:
+    """Installs each relay's share at `get_installation_s`, and again when `install_share` is called."""
+
+    def __init__(
+        self,
+        scenario: Scenario,
+        short_addresses: Mapping[str, int],
+        hosts: Mapping[str, SimulatedHost],
+        scheduler: Scheduler,
+    ) -> None:
+        self._scenario, self._short_addresses, self._hosts = scenario, short_addresses, hosts
+        self.shares: dict[int, RelayPlan] = {}
+        if scenario.has_given_plan:
+            check_frequency_count(scenario.radio.frequency_count)
+            scheduler.call_at(get_installation_s(scenario), self._install_shares)
+
+    def _install_shares(self) -> None:
+        mesh_times_s = [
+            host.node.radio.clock.get_mesh_time_s(host.now_s)
+            for host in self._hosts.values()
+            if isinstance(host.node, RouterNode)
+        ]
+        effective_s = max(mesh_times_s, default=0) + NOTICE_S  # The oldest timebase prevails.
+        self.shares = create_given_plan(self._scenario, self._short_addresses, effective_s).shares
+        for name in self._hosts:
+            self.install_share(name)
+
+    def install_share(self, name: str) -> None:
+        host, share = self._hosts[name], self.shares.get(self._short_addresses.get(name, 0))
+        if share and isinstance(host.node, RouterNode):
+            host.node.radio.install_plan(share, host.now_s)  # type: ignore[attr-defined]
+            host.schedule_timer()

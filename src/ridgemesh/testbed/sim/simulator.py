@@ -18,6 +18,7 @@ from ridgemesh.testbed.scenario.district import create_district
 from ridgemesh.testbed.scenario.model import CalloutEvent, Scenario, SendEvent, configure_radio
 from ridgemesh.testbed.scenario.schema import Disk
 from ridgemesh.testbed.sim.flash import SimulatedFlash
+from ridgemesh.testbed.sim.given_plan import PLAN_NOTE, GivenPlanInstaller
 from ridgemesh.testbed.sim.host import NodeFactory, SimulatedHost
 from ridgemesh.testbed.sim.huge_pages import collapse_heap_pages
 from ridgemesh.testbed.sim.scheduler import VirtualScheduler
@@ -53,6 +54,9 @@ class Simulator:
         self._node_factory = node_factory
         self._snapshots: dict[tuple[str, int], bytes] = {}
         self._gateways = [self.hosts[name] for name in scenario.get_names(Role.GATEWAY)]
+        self.given_plan = GivenPlanInstaller(
+            scenario, self.district.short_addresses, self.hosts, self.scheduler
+        )
         self.runner.start_run()
         self._poll_backlogs()
         if len(self.hosts) >= _HUGE_PAGE_NODE_COUNT_MIN:
@@ -69,10 +73,11 @@ class Simulator:
         for name, host in self.hosts.items():
             if host.database:
                 self.runner.recorder.audit_store(name, MessageStore(host.database))
-        return self.runner.finish_run()
+        return self.runner.finish_run() | ({"plan": PLAN_NOTE} if self.scenario.has_given_plan else {})
 
     def start_node(self, name: str) -> None:
         self.hosts[name].power_on(self._node_factory)
+        self.given_plan.install_share(name)
         if self.hosts[name].role in ROUTER_ROLES:
             self.request_status(name)  # Heap growth is measured from here.
 
