@@ -94,6 +94,45 @@ def test_two_taps_send_one_sos_and_a_new_text_sends_another(start_node, open_con
     assert sorted(alert["text"] for alert in client.list_sos_alerts()) == ["Rockfall", "Two injured"]
 
 
+def test_sos_is_called_active_only_between_its_commit_and_its_cancellation(start_node, open_console):
+    process, client = start_node("Team 1")
+    page = open_console(client, PHONE)
+    click_link(page, "SOS")
+    expect(page.locator(".sos-button")).to_be_visible()
+    process.kill()
+    process.wait()
+    for _ in range(2):
+        page.locator(".sos-button").click()
+    expect(page.get_by_text("not sent yet, and this page keeps trying")).to_be_visible()
+    expect(page.get_by_text("already active")).to_have_count(0)
+
+    start_node("Team 1")
+    expect(page.get_by_text("already active")).to_be_visible()
+    page.once("dialog", lambda dialog: dialog.accept())
+    click_button(page, "Cancel SOS")
+    expect(page.get_by_text("One tap alerts")).to_be_visible(timeout=20_000)  # Before the 60 s guard ends.
+
+
+@pytest.mark.parametrize(("is_accepted", "expected_state"), [(True, "cancelled"), (False, "open")])
+def test_cancellation_asks_about_an_earlier_sos(start_node, open_console, is_accepted, expected_state):
+    _, client = start_node("Team 1")
+    for text in "Rockfall", "Two injured":
+        client.send_sos({"text": text})
+    page, questions = open_console(client, PHONE), []
+
+    def answer_question(dialog):
+        questions.append(dialog.message)
+        (dialog.accept if is_accepted or len(questions) == 1 else dialog.dismiss)()
+
+    page.on("dialog", answer_question)
+    click_link(page, "SOS")
+    page.locator("article", has_text="Two injured").get_by_role("button", name="Cancel SOS").click()
+    expect(page.get_by_role("button", name="Cancel SOS")).to_have_count(0 if is_accepted else 1)
+    assert len(questions) == 2 and "Rockfall" in questions[1]
+    states = {alert["text"]: alert["state"] for alert in client.list_sos_alerts()}
+    assert states == {"Rockfall": expected_state, "Two injured": "cancelled"}
+
+
 def test_lost_response_of_a_cancelled_sos_does_not_suppress_the_next(start_node, open_console):
     _, client = start_node("Team 1")
     page = open_console(client, PHONE)

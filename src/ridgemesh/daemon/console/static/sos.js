@@ -18,7 +18,7 @@ import { getBrowserFix, OwnPosition } from "./own_position.js";
 import { getLastAlert, listUnsavedAlerts, submitAlert } from "./sos_queue.js";
 
 const REPEAT_INTERVAL_MIN_S = 60;
-const POSITION_INTERVAL_MS = 1000;
+const COMPOSER_INTERVAL_MS = 1000;
 const DEFAULT_HINT = "One tap alerts the coordinators on duty.";
 const STATE_CHIPS = {
   open: ["danger", "Not acknowledged"],
@@ -38,14 +38,23 @@ function createUpdateDeliveries({ is_own: isOwn, update_deliveries: deliveries }
   return deliveries.length && createElement("div.update", {}, heading, ...deliveries.map(createDeliveryRow));
 }
 
-function createAlertCard(alert, isCoordinator) {
+/** Another SOS can be for another casualty, so the user decides whether it ends too. */
+async function cancelAlert(alert, state) {
+  if (!confirm("Tell the recipients that you no longer need help?")) return;
+  const others = state.alerts.filter(
+    (other) => other.is_own && !hasAlertEnded(other) && other.notice_id !== alert.notice_id,
+  );
+  const describeAlert = (other) => `${formatTime(other.created_at_s)} ${other.text}`.trim();
+  const question = `You have also sent:\n${others.map(describeAlert).join("\n")}\nCancel every SOS of yours?`;
+  const cancelledAlerts = others.length && confirm(question) ? [alert, ...others] : [alert];
+  for (const { notice_id: id } of cancelledAlerts) await postJson(`/sos/${id}/cancel`);
+}
+
+function createAlertCard(alert, state) {
   const closeAlert = () =>
     confirm(
       `End the SOS from ${formatName(alert)} for all coordinators? Do so only if you know that no help is needed.`,
     ) && postJson(`/sos/${alert.notice_id}/close`);
-  const cancelAlert = () =>
-    confirm("Tell the recipients that you no longer need help?") &&
-    postJson(`/sos/${alert.notice_id}/cancel`);
   const history = [
     `Sent ${formatTime(alert.created_at_s)}`,
     ...alert.acknowledgements.map(
@@ -73,9 +82,9 @@ function createAlertCard(alert, isCoordinator) {
       ? createElement("div", {}, ...alert.deliveries.map(createDeliveryRow))
       : createElement("div.line.wrap", {}, ...createAlertActions(alert)),
     createUpdateDeliveries(alert),
-    alert.is_own && !hasAlertEnded(alert) && createButton("button", "Cancel SOS", cancelAlert),
+    alert.is_own && !hasAlertEnded(alert) && createButton("button", "Cancel SOS", () => cancelAlert(alert, state)),
     !alert.is_own &&
-      isCoordinator &&
+      state.status.role === "coordinator" &&
       !hasAlertEnded(alert) &&
       createButton("button", "Close SOS", closeAlert),
   );
@@ -83,6 +92,7 @@ function createAlertCard(alert, isCoordinator) {
 
 export function createView(selection, state) {
   const ownPosition = new OwnPosition();
+  let isTapIgnored = false;
 
   function describePosition() {
     const browserPosition = ownPosition.getBrowserPosition();
@@ -103,16 +113,23 @@ export function createView(selection, state) {
     return listUnsavedAlerts().length > 0 || (isRecent && !hasAlertEnded(alert));
   }
 
+  /** The hint follows the alert's state, which can change at any time after an ignored tap. */
+  function renderHint() {
+    isTapIgnored &&= Boolean(isRepeatedTap());
+    const reason = listUnsavedAlerts().length
+      ? "Your SOS is not sent yet, and this page keeps trying."
+      : "Your SOS is already active.";
+    hint.textContent = isTapIgnored ? `${reason} To send another now, add a text.` : DEFAULT_HINT;
+  }
+
   async function sendAlert() {
-    if (isRepeatedTap() && !text.value.trim()) {
-      hint.textContent = "Your SOS is already active. To send another now, add a text.";
-      return;
-    }
+    isTapIgnored = isRepeatedTap() && !text.value.trim();
+    renderHint();
+    if (isTapIgnored) return;
     // An SOS never waits for a fix. The node chooses between this one and its own, as `describePosition` does.
     const fix = getBrowserFix();
     const submission = submitAlert({ text: text.value, location: fix?.location }, fix?.timestamp);
     draft.reset();
-    hint.textContent = DEFAULT_HINT;
     await submission;
   }
 
@@ -130,9 +147,12 @@ export function createView(selection, state) {
     text,
     createElement("div", {}, hint, position),
   );
-  // The position must not depend on `refreshView`, which is not called while the node is unreachable.
-  const renderPosition = () => position.replaceChildren(...describePosition());
-  const positionTimer = setInterval(renderPosition, POSITION_INTERVAL_MS);
+  // These must not depend on `refreshView`, which is not called while the node is unreachable.
+  function renderComposer() {
+    renderHint();
+    position.replaceChildren(...describePosition());
+  }
+  const composerTimer = setInterval(renderComposer, COMPOSER_INTERVAL_MS);
   if (state.status.role === "handheld") ownPosition.startWatching();
   return {
     elements: [createElement("section.scroll", {}, createElement("div.page.stack", {}, composer, list))],
@@ -140,14 +160,14 @@ export function createView(selection, state) {
       const isRepeat = state.alerts.some((alert) => alert.is_own && isAlertCurrent(alert));
       sendButton.textContent = isRepeat ? "Send another SOS" : "Send SOS";
       sendButton.classList.toggle("repeat", isRepeat);
-      const createCard = (alert) => createAlertCard(alert, state.status.role === "coordinator");
+      const createCard = (alert) => createAlertCard(alert, state);
       guardClicks(() => renderList(list, state.alerts, createCard, (alert) => alert.notice_id));
       const { positions } = await getJson("/positions");
       ownPosition.updatePosition(positions, state.status.address);
-      renderPosition();
+      renderComposer();
     },
     closeView() {
-      clearInterval(positionTimer);
+      clearInterval(composerTimer);
       ownPosition.stopWatching();
     },
   };
