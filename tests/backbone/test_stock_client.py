@@ -9,7 +9,7 @@ from support.hubs import SessionDriver, StockHarness
 from ridgemesh.backbone import lxmf
 from ridgemesh.backbone.announce import AppData, encode_app_data, parse_announce, parse_app_data
 from ridgemesh.backbone.link import KEEPALIVE_RESPONSE, LinkSignal, accept_link, open_link
-from ridgemesh.backbone.packet import BackbonePacket, PacketType, create_proof
+from ridgemesh.backbone.packet import BackbonePacket, PacketType, create_path_request, create_proof
 from ridgemesh.crypto.identity import compute_address, verify_signature
 from ridgemesh.crypto.token import TokenMode, decrypt_with_identity, encrypt_to_identity
 
@@ -35,6 +35,7 @@ class Conversation:
         self.display_name = client.resolve_path(self.identity.address, advance_time=hub.advance_time)
         # Only after ours has arrived: two announces relayed in one tick trip a new connection's limiter.
         client.send_announce()
+        self.send_packet(create_path_request(client.address, hub.random))  # Our hub sends none unrequested.
         self.client_announce = parse_announce(self.driver.pop_packet(destination=client.address))
 
     def wait_for_event(self, event):

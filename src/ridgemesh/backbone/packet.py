@@ -128,8 +128,11 @@ def create_proof(packet_hash: bytes, signature: bytes) -> BackbonePacket:
     return BackbonePacket(PacketType.PROOF, packet_hash[:ADDRESS_BYTES], signature)
 
 
-def create_path_request(address: bytes, random: Random, transport_id: bytes = b"") -> BackbonePacket:
-    body = address + transport_id + random.randbytes(_TAG_BYTES)
+def create_path_request(
+    address: bytes, random: Random, transport_id: bytes = b"", tag: bytes = b""
+) -> BackbonePacket:
+    """A request that passes another one on keeps its `tag`, so that hubs drop it if it loops."""
+    body = address + transport_id + (tag or random.randbytes(_TAG_BYTES))
     return BackbonePacket(PacketType.DATA, PATH_REQUEST_ADDRESS, body, DestinationType.PLAIN)
 
 

@@ -1,9 +1,9 @@
-"""Serves the backbone hub on a TCP port, and keeps it connected to its peers."""
+"""Serves the backbone hub on a TCP port, and keeps it connected to its peers and its upstream hub."""
 
 import asyncio
 import itertools
 import socket
-from collections.abc import Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import suppress
 from functools import partial
 from hashlib import sha256
@@ -47,9 +47,10 @@ class HubServer:
     Rebroadcast announces wait in a separate queue, so they never fill that buffer.
     """
 
-    def __init__(self, peers: Sequence[TcpAddress] = ()) -> None:
+    def __init__(self, peers: Sequence[TcpAddress] = (), upstream: TcpAddress | None = None) -> None:
         random = SystemRandom()
         self._peers = peers
+        self._upstream = upstream
         self._connection_ids = itertools.count(1)
         self.connections: dict[int, _ClientConnection] = {}
         self.hub = Hub(
@@ -76,23 +77,39 @@ class HubServer:
 
     async def serve_forever(self) -> None:
         try:
-            await wait_for_first([self.driver.stopped, *map(self._keep_peer_connected, self._peers)])
+            tasks = [self._keep_connected("peer", address, self._serve_peer) for address in self._peers]
+            if self._upstream:
+                tasks.append(self._keep_connected("upstream hub", self._upstream, self._serve_upstream))
+            await wait_for_first([self.driver.stopped, *tasks])
         finally:
             self.driver.stop_node()
             self._listener.close()
             for connection in self.connections.values():
                 connection.abort_connection()
 
-    async def _keep_peer_connected(self, address: TcpAddress) -> None:
-        reconnector = Reconnector(f"peer {address}")
-        await reconnector.run_forever(partial(self._serve_peer, address, reconnector))
+    async def _keep_connected(
+        self, name: str, address: TcpAddress, serve: Callable[[TcpAddress, Reconnector], Awaitable[None]]
+    ) -> None:
+        reconnector = Reconnector(f"{name} {address}")
+        await reconnector.run_forever(partial(serve, address, reconnector))
 
-    async def _serve_peer(self, address: TcpAddress, reconnector: Reconnector) -> None:
-        connection_id, last_state = next(self._connection_ids), PeerState.CONNECTING
+    async def _open_connection(self, address: TcpAddress, add_to_hub: Callable[[int, float], None]) -> int:
+        connection_id = next(self._connection_ids)
         async with asyncio.timeout(CONNECT_TIMEOUT_S):
             await asyncio.get_running_loop().create_connection(
-                lambda: _ClientConnection(self, connection_id, is_peer=True), *address
+                lambda: _ClientConnection(self, connection_id, add_to_hub), *address
             )
+        return connection_id
+
+    async def _serve_upstream(self, address: TcpAddress, reconnector: Reconnector) -> None:
+        connection_id = await self._open_connection(address, self.hub.add_upstream_connection)
+        reconnector.mark_connected()
+        while connection_id in self.connections:
+            await asyncio.sleep(_PEER_POLL_INTERVAL_S)
+
+    async def _serve_peer(self, address: TcpAddress, reconnector: Reconnector) -> None:
+        connection_id = await self._open_connection(address, self.hub.add_peer_connection)
+        last_state = PeerState.CONNECTING
         while state := self.hub.federation.get_peer_state(connection_id):
             if (last_state := state) is PeerState.ACCEPTED:
                 reconnector.mark_connected()
@@ -113,11 +130,14 @@ class HubServer:
 
 
 class _ClientConnection(BoundedConnection):
-    def __init__(self, server: HubServer, connection_id: int, is_peer: bool = False) -> None:
+    def __init__(
+        self, server: HubServer, connection_id: int, add_outgoing: Callable[[int, float], None] | None = None
+    ) -> None:
+        """`add_outgoing` is the hub's method for a connection that the hub itself has opened."""
         super().__init__(WRITE_BUFFER_BYTES_MAX)
         self._server = server
         self._id = connection_id
-        self._is_peer = is_peer
+        self._add_outgoing = add_outgoing
         self._announces = bytearray()  # Whole frames.
 
     def send_announces(self, data: bytes) -> None:
@@ -136,7 +156,7 @@ class _ClientConnection(BoundedConnection):
             del queue[:end_offset]
 
     def handle_connected(self, transport: asyncio.Transport) -> None:
-        if len(self._server.connections) >= CONNECTION_COUNT_MAX and not self._is_peer:
+        if len(self._server.connections) >= CONNECTION_COUNT_MAX and not self._add_outgoing:
             transport.abort()
             return
         enable_keepalive(transport)
@@ -146,10 +166,7 @@ class _ClientConnection(BoundedConnection):
                 socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, _ANNOUNCE_CHUNK_BYTES
             )
         self._server.connections[self._id] = self
-        hub = self._server.hub
-        self._server.driver.call_handler(
-            hub.add_peer_connection if self._is_peer else hub.add_connection, self._id
-        )
+        self._server.driver.call_handler(self._add_outgoing or self._server.hub.add_connection, self._id)
 
     def receive_bytes(self, data: bytes) -> None:
         self._server.driver.call_handler(self._server.hub.receive_bytes, self._id, data)

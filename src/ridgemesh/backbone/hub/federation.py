@@ -8,7 +8,6 @@ A hub exports its own paths and those of its direct peers, so a route survives t
 """
 
 import struct
-from collections import OrderedDict
 from collections.abc import Callable, Container
 from dataclasses import dataclass, field, replace
 from enum import IntEnum, StrEnum
@@ -17,6 +16,7 @@ from random import Random
 
 from ridgemesh.backbone.announce import parse_announce
 from ridgemesh.backbone.framing import encode_frame
+from ridgemesh.backbone.hub.eviction import insert_fairly
 from ridgemesh.backbone.hub.tables import PATH_COUNT_MAX, PATH_LIFETIME_S, DuplicateFilter, Path, PathTable
 from ridgemesh.backbone.packet import (
     FEDERATION_ADDRESS,
@@ -25,7 +25,6 @@ from ridgemesh.backbone.packet import (
     PacketType,
     parse_packet,
 )
-from ridgemesh.core.bounded import insert_bounded
 from ridgemesh.core.errors import MalformedPacketError
 
 PEER_TIMEOUT_S = 10.0
@@ -75,7 +74,7 @@ class _Subscriber:
     backlog: list[bytes]  # Addresses that had a path when it was accepted, and are yet to be exported.
     expires_at_s: float = 0
     update_count: int = 0
-    exported_paths: OrderedDict[bytes, Path] = field(default_factory=OrderedDict)
+    exported_paths: dict[bytes, Path] = field(default_factory=dict)
 
 
 def _rank_path(path: Path) -> tuple[int, int, bytes, int]:
@@ -102,7 +101,7 @@ class Federation:
         self._hub_id = sha256(self._secret).digest()
         self._peers: dict[int, _Peer] = {}
         self._subscribers: dict[int, _Subscriber] = {}
-        self._remote_paths: OrderedDict[bytes, dict[int, Path]] = OrderedDict()  # By address and connection.
+        self._remote_paths: dict[bytes, dict[int, Path]] = {}  # By address and connection.
         self._minority_start_s: float | None = None
         self._synthesis_hashes = DuplicateFilter(_SYNTHESIS_COUNT_MIN)
 
@@ -254,11 +253,19 @@ class Federation:
         )
         known_path = self.select_path(address)
         is_newer = known_path is None or announce.emission_time_s > known_path.announce.emission_time_s
+        if known_path:
+            path.used_at_s = known_path.used_at_s
         self._remove_remote_path(connection_id, address)
-        paths = self._remote_paths.get(address, {}) | {connection_id: path}
-        insert_bounded(self._remote_paths, address, paths, PATH_COUNT_MAX)
+        insert_fairly(
+            self._remote_paths,
+            address,
+            self._remote_paths.get(address, {}) | {connection_id: path},
+            PATH_COUNT_MAX,
+            lambda paths: max(paths.values(), key=_rank_path).get_owner(),
+            lambda paths: any(other.is_in_use(now_s) for other in paths.values()),
+        )
         # A gateway that fails over to this hub then restores all its paths with one packet.
-        self._table.replicate_tunnel_path(replace(path, peer_link_count=0))
+        self._table.replicate_tunnel_path(replace(path, peer_link_count=0), now_s)
         self.export_path(address, is_public)
         return path, is_public and is_newer
 
@@ -276,7 +283,7 @@ class Federation:
             del subscriber.exported_paths[address]
             self._send_message(connection_id, _MessageType.WITHDRAWAL, address)
             return
-        insert_bounded(subscriber.exported_paths, address, path, PATH_COUNT_MAX)
+        insert_fairly(subscriber.exported_paths, address, path, PATH_COUNT_MAX, Path.get_owner)
         header = _PATH.pack(path.peer_link_count > 0, is_public, path.tunnel_id or _NO_TUNNEL_ID)
         packet = path.announce.to_packet(path.hop_count)._replace(transport_id=path.next_hop)
         self._send_message(connection_id, _MessageType.PATH, header + packet.encode())

@@ -7,7 +7,7 @@ also work through one that the district does not run. docs/internals/backbone.md
 import math
 from collections import Counter, OrderedDict
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from hashlib import sha256
 from random import Random
 from typing import Any
@@ -19,6 +19,7 @@ from ridgemesh.backbone.hub.federation import Federation
 from ridgemesh.backbone.hub.ingress import IngressLimiter
 from ridgemesh.backbone.hub.loss_monitor import LossMonitor, Route, WatchedPacket
 from ridgemesh.backbone.hub.tables import PATH_LIFETIME_S, AnnounceSchedule, DuplicateFilter, Path, PathTable
+from ridgemesh.backbone.hub.upstream import Upstream
 from ridgemesh.backbone.link import limit_link_mtu, verify_link_proof
 from ridgemesh.backbone.packet import (
     FEDERATION_ADDRESS,
@@ -57,6 +58,7 @@ LINK_SETUP_TIMEOUT_PER_HOP_S = 6.0
 LINK_IDLE_TIMEOUT_S = 900.0
 REVERSE_COUNT_MAX = 200_000
 LINK_COUNT_MAX = 50_000
+SUBSCRIPTION_COUNT_MAX = 4096  # Above the local and remote addresses of a gateway's whitelist.
 
 _REPEATABLE_CONTEXTS = frozenset(
     (
@@ -77,6 +79,12 @@ class _Connection:
     tunnel_id: bytes | None = None
     session_address: bytes | None = None
     next_discovery_s: float = -math.inf
+    # The addresses that a ridgemesh node has announced or requested. It gets no other rebroadcasts.
+    subscriptions: OrderedDict[bytes, None] = field(default_factory=OrderedDict)
+
+    def subscribe_to_address(self, address: bytes) -> None:
+        if self.session_address:
+            insert_bounded(self.subscriptions, address, None, SUBSCRIPTION_COUNT_MAX)
 
 
 @dataclass(slots=True)
@@ -99,7 +107,8 @@ class Hub:
     """Routes between connections. A `connection_id` must never be reused.
 
     After the hub calls `close_connection`, it ignores further calls for that connection. The driver keeps a
-    connection open to each of `peer_count` listed hubs, and reports it with `add_peer_connection`.
+    connection open to each of `peer_count` listed hubs, and reports it with `add_peer_connection`. It
+    reports at most one open connection to a public hub, with `add_upstream_connection`.
     Rebroadcasts go to `send_announces`, if given, which may delay or drop them in favor of other frames.
     """
 
@@ -122,6 +131,7 @@ class Hub:
         self._table = PathTable()
         self.federation = Federation(peer_count, self._table, self._connections, random, send_bytes)
         self._is_federated = peer_count > 0
+        self._upstream = Upstream(random)
         self._losses = LossMonitor()
         self._schedule = AnnounceSchedule()
         self._packet_hashes = DuplicateFilter(500_000)
@@ -141,6 +151,10 @@ class Hub:
     def add_peer_connection(self, connection_id: int, now_s: float) -> None:
         self.add_connection(connection_id, now_s)
         self.federation.add_peer(connection_id, now_s)
+
+    def add_upstream_connection(self, connection_id: int, now_s: float) -> None:
+        self.add_connection(connection_id, now_s)
+        self._send_bytes(connection_id, encode_frame(self._upstream.open_tunnel(connection_id).encode()))
 
     def remove_connection(self, connection_id: int, now_s: float) -> None:
         """Forget the connection. Its paths remain, and drop their traffic, until the next sweep."""
@@ -171,20 +185,33 @@ class Hub:
             self._abort_connection(connection_id, now_s)
         for connection_id, reply_address in self._losses.pop_lost_packets(self._find_route, now_s):
             self._send_warning(connection_id, Context.LOSS_WARNING, reply_address)
-        rebroadcast_frames = []
-        for entry in self._schedule.pop_due_announces(now_s):
-            if entry.connection_id is None:
-                rebroadcast_frames.append(entry.frame)
-            elif entry.connection_id in self._connections:
-                self._send_bytes(entry.connection_id, entry.frame)
-        if data := b"".join(rebroadcast_frames):
-            for connection_id in self._list_clients():
-                self._send_announces(connection_id, data)
+        self._send_due_announces(now_s)
         if now_s >= self._sweep_at_s:
             self._sweep_at_s = now_s + SWEEP_INTERVAL_S - TICK_INTERVAL_S / 2
             self._sweep_tables(now_s)
             for connection_id in self._connections:
                 self._report_minority(connection_id, now_s)
+
+    def _send_due_announces(self, now_s: float) -> None:
+        frames = {}
+        for entry in self._schedule.pop_due_announces(now_s):
+            if entry.connection_id is None:
+                frames[entry.address] = entry.frame
+            elif entry.connection_id in self._connections:
+                self._send_bytes(entry.connection_id, entry.frame)
+        all_frames, upstream_id = b"".join(frames.values()), self._upstream.connection_id
+        for connection_id in self._list_clients() if frames else ():
+            connection, data = self._connections[connection_id], all_frames
+            if connection.session_address:
+                data = b"".join(
+                    map(frames.__getitem__, filter(connection.subscriptions.__contains__, frames))
+                )
+            if data and connection_id != upstream_id:
+                self._send_announces(connection_id, data)
+        if upstream_id in self._connections and (
+            path := self._upstream.pop_due_path(self.federation.select_path)
+        ):
+            self._send_bytes(upstream_id, self._encode_announce(path))
 
     def get_path_connection(self, address: bytes) -> int | None:
         """Return the id of the connection that packets for `address` are sent to, if there is a path."""
@@ -242,8 +269,9 @@ class Hub:
             connection.tunnel_id = parse_tunnel_synthesis(packet.body)
             # The packet has no time or challenge, but a client signs a new random tag each time.
             is_new = self.federation.record_synthesis(sha256(packet.body[:-SIGNATURE_BYTES]).digest())
-            for address in self._table.restore_tunnel(connection.tunnel_id, connection_id) if is_new else ():
-                self.federation.export_path(address)
+            if is_new:
+                for address in self._table.restore_tunnel(connection.tunnel_id, connection_id, now_s):
+                    self.federation.export_path(address)
             if session_address := parse_session_address(packet.body):
                 connection.session_address = session_address
                 self._report_minority(connection_id, now_s)
@@ -259,17 +287,19 @@ class Hub:
         if address + tag in self._path_request_tags:
             return "duplicate"
         self._path_request_tags.add(address + tag)
+        self._connections[connection_id].subscribe_to_address(address)
         path = self.federation.select_path(address)
         requester_transport_id = body[ADDRESS_BYTES : -len(tag)]
         if path is None:
-            self._discover_path(connection_id, address, now_s)
+            self._discover_path(connection_id, address, tag, now_s)
         if path is None or path.next_hop == requester_transport_id:
             return "unanswered_path_request"
+        path.used_at_s = now_s
         self._schedule_response(connection_id, path, now_s)
         return None
 
-    def _discover_path(self, connection_id: int, address: bytes, now_s: float) -> None:
-        """Ask the peers, whose backlog may hold the path, and the stock clients.
+    def _discover_path(self, connection_id: int, address: bytes, tag: bytes, now_s: float) -> None:
+        """Ask the peers, whose backlog may hold the path, the upstream hub, and the stock clients.
 
         Those open a tunnel and do not announce again, because a stock hub keeps tunnels across a restart.
         So does a gateway, which then asks an idle handheld for its announce.
@@ -279,17 +309,21 @@ class Hub:
             return
         earliest_s = now_s - DISCOVERY_BURST_COUNT * DISCOVERY_INTERVAL_S
         connection.next_discovery_s = max(connection.next_discovery_s, earliest_s) + DISCOVERY_INTERVAL_S
-        recipients = [key for key, other in self._connections.items() if other.tunnel_id]
+        upstream_id = self._upstream.connection_id
+        recipients = [
+            key for key, other in self._connections.items() if other.tunnel_id or key == upstream_id
+        ]
         if not self.federation.has_connection(connection_id):
             recipients += self.federation.list_peer_connections()
         if recipients:
-            self._request_path(address, recipients, connection_id)
+            self._request_path(address, recipients, connection_id, tag)
             requesters = self._discoveries.get(address, set()) & self._connections.keys()
             insert_bounded(self._discoveries, address, requesters | {connection_id}, DISCOVERY_COUNT_MAX)
 
     def _report_path(self, path: Path, is_public: bool, now_s: float) -> None:
         if is_public:
             self._schedule_rebroadcast(path, now_s)
+            self._upstream.publish_path(path)
         for connection_id in self._discoveries.pop(path.announce.address, ()):
             self._schedule_response(connection_id, path, now_s)
 
@@ -309,7 +343,10 @@ class Hub:
         announce = parse_announce(packet)
         connection = self._connections[connection_id]
         current_path = self.federation.select_path(announce.address)
-        if not connection.limiter.admit_announce(packet, current_path is not None, now_s):
+        connection.subscribe_to_address(announce.address)
+        # A public hub's announces always exceed the limit, which would then hold its path responses too.
+        is_exempt = current_path is not None or connection_id == self._upstream.connection_id
+        if not connection.limiter.admit_announce(packet, is_exempt, now_s):
             return "ingress_limit"
         if current_path and packet.transport_id and packet.hop_count == current_path.hop_count + 2:
             self._schedule.cancel_repeat(announce.address)
@@ -319,7 +356,7 @@ class Hub:
         )
         # A transport node echoes each rebroadcast, which must not displace a peer's path either.
         is_stale = current_path and current_path.peer_link_count and not current_path.is_superseded_by(path)
-        if is_stale or not self._table.install_path(path):
+        if is_stale or not self._table.install_path(path, now_s):
             return "stale_announce"
         is_public = packet.context != Context.PATH_RESPONSE
         self.federation.export_path(announce.address, is_public)
@@ -335,7 +372,7 @@ class Hub:
         path = self.federation.select_path(packet.destination, connection_id)
         if path is None:
             return "no_path"
-        path.expires_at_s = now_s + PATH_LIFETIME_S
+        path.used_at_s, path.expires_at_s = now_s, now_s + PATH_LIFETIME_S
         if is_link_request:
             link = _LinkEntry(
                 path,
@@ -407,8 +444,10 @@ class Hub:
     def _list_clients(self) -> list[int]:
         return [key for key in self._connections if not self.federation.has_connection(key)]
 
-    def _request_path(self, address: bytes, connection_ids: list[int], excluded_connection_id: int) -> None:
-        frame = encode_frame(create_path_request(address, self._random, self.transport_id).encode())
+    def _request_path(
+        self, address: bytes, connection_ids: list[int], excluded_connection_id: int, tag: bytes = b""
+    ) -> None:
+        frame = encode_frame(create_path_request(address, self._random, self.transport_id, tag).encode())
         for connection_id in connection_ids:
             if connection_id != excluded_connection_id:
                 self._send_bytes(connection_id, frame)
