@@ -137,6 +137,9 @@ class HandoverSender:
         if now_s < self.timer_s:
             return
         context = self._context
+        if context.has_stream_log:  # The gateways keep what a revoked coordinator has proven.
+            self.timer_s = math.inf
+            return
         self.timer_s = now_s + self._draw_delay_s()
         with suppress(StorageError):
             self._start_scans()

@@ -80,9 +80,13 @@ class IncidentLog:
     """The log of the coordinator at `own_address`. Call `append_*` in the transaction of the message.
 
     Without `roster` no proof can be verified, so merged outcomes that have one change no outbox row.
+    With `has_streams`, each coordinator gets every version of an entry, and so needs no `ReceptionEntry`.
     """
 
-    def __init__(self, store: MessageStore, own_address: bytes, roster: Roster | None = None) -> None:
+    def __init__(
+        self, store: MessageStore, own_address: bytes, roster: Roster | None = None, has_streams: bool = False
+    ) -> None:
+        self._has_streams = has_streams
         self.change_count = 0  # Rises with each new entry, even if its transaction then fails.
         self.message_change_count = 0  # Likewise, except with contacts, which change no message.
         self.submitted_bytes = 0  # Likewise, with the size of each entry that `append_submission` adds.
@@ -139,6 +143,8 @@ class IncidentLog:
             return
         if copy:
             self.append_entry(_create_contact(message.sender, message.received_at_s))
+        if self._has_streams:
+            return
         is_exact = self._count_coordinators() > 1 and not self._get_reception_tolerance_s(record)
         if is_exact or len(plaintext) > _COMPARED_BYTES_MAX:
             self.append_entry(ReceptionEntry(message.message_id, entry.saved_at_s))
@@ -308,6 +314,9 @@ class IncidentLog:
         if times_s[0] == times_s[1]:
             return
         record = parse_message_record(own_entry.plaintext)
+        if self._has_streams:
+            self._apply_reception(ReceptionEntry(entry.copies[0][0], entry.saved_at_s))
+            return
         if max(times_s) - min(times_s) <= self._get_reception_tolerance_s(record):
             return
         reception = ReceptionEntry(entry.copies[0][0], _select_nearest_time_s(times_s, record.created_at_s))

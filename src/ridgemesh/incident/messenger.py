@@ -33,7 +33,11 @@ class IncidentMessenger(Messenger):
         self.alert_notice_count = 0  # Rises with each sent or received notice that starts or ends an SOS.
         roster = context.roster
         is_coordinator = roster and roster.read_record(context.short_address).role is Role.COORDINATOR
-        self.log = IncidentLog(context.store, context.identity.address, roster) if is_coordinator else None
+        self.log = (
+            IncidentLog(context.store, context.identity.address, roster, context.has_stream_log)
+            if is_coordinator
+            else None
+        )
         context = replace(context, incident_log=self.log)
         super().__init__(context, now_s)
         self._shared_outbox = (

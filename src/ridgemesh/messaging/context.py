@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass, field
-from functools import cached_property, lru_cache
+from functools import cached_property, lru_cache, partial
 from random import Random
 from typing import Protocol
 
@@ -57,6 +57,7 @@ class MessagingContext:
     host: HostPort | None = None  # None if the driver guarantees a correct UTC and enough storage.
     is_own_device_revoked: Callable[[], bool] = lambda: False
     incident_log: IncidentLogPort | None = None  # Only a coordinator has one.
+    has_stream_log: bool = False  # See `node.context.is_stream_log_enabled`.
 
     @cached_property
     def clock(self) -> SteadyClock:
@@ -78,8 +79,8 @@ class MessagingContext:
         return max(self.profile.lookup_timeout_s, self.network.get_retry_timeout_s(UPLINK_ADDRESS) / 2)
 
     def emit_event(self, event: MessageEvent) -> None:
-        """Queue `event` for the driver. Call this after the commit that it reports."""
-        self.events.append(event)
+        """Queue `event` for the driver, after the commit of any enclosing transaction."""
+        self.store.call_after_commit(partial(self.events.append, event))
 
     def find_member(self, address: bytes) -> Member | None:
         return self.roster.find_member(address) if self.roster else None

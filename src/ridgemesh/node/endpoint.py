@@ -51,6 +51,7 @@ def create_messenger(
         get_utc_s=ports.get_utc_s,
         group_keys=membership,
         host=ports.host,
+        has_stream_log=context.has_stream_log,
         is_own_device_revoked=lambda: membership is not None and membership.is_revoked,
     )
     return IncidentMessenger(messaging_context, now_s, arbiter)

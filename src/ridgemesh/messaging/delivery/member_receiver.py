@@ -252,7 +252,7 @@ class MemberReceiver:
             for address in list_recipient_addresses(sender):
                 self._outbox.end_backoff(address, now_s)
         if isinstance(record.content, Notice):
-            self._handle_notice(record.content, now_s)
+            self._context.store.call_after_commit(partial(self._handle_notice, record.content, now_s))
         return message_id, is_new
 
     def _confirm_order(self, reception: _Reception, message_id: bytes, now_s: float) -> Packet | None:

@@ -2,7 +2,7 @@
 
 import sqlite3
 import struct
-from collections.abc import Iterator, Sequence, Sized
+from collections.abc import Callable, Iterator, Sequence, Sized
 from contextlib import contextmanager, suppress
 from dataclasses import astuple, replace
 from operator import itemgetter
@@ -128,6 +128,8 @@ class MessageStore:
         self._database = database
         self._replace_cursor()
         self._saved_peer_count = 0
+        self._transaction_depth = 0
+        self._commit_callbacks: list[Callable[[], None]] = []
 
     def list_inbox(
         self,
@@ -171,17 +173,32 @@ class MessageStore:
     @contextmanager
     def open_transaction(self) -> Iterator[None]:
         """Commit the enclosed writes together on exit, or none of them after an exception. It can nest."""
-        is_nested = self._database.in_transaction
+        is_nested, callback_count = self._database.in_transaction, len(self._commit_callbacks)
         self.execute_statement("SAVEPOINT nested" if is_nested else "BEGIN IMMEDIATE")
+        self._transaction_depth += 1
         try:
             yield
             self.execute_statement("RELEASE nested" if is_nested else "COMMIT")
         except BaseException:
             self.rollback_count += 1
+            del self._commit_callbacks[callback_count:]
             if self._database.in_transaction:  # SQLite ends it by itself after some errors.
                 for statement in ("ROLLBACK TO nested", "RELEASE nested") if is_nested else ("ROLLBACK",):
                     self.execute_statement(statement)
             raise
+        finally:
+            self._transaction_depth -= 1
+        if not self._transaction_depth:
+            callbacks, self._commit_callbacks = self._commit_callbacks, []
+            for callback in callbacks:
+                callback()
+
+    def call_after_commit(self, callback: Callable[[], None]) -> None:
+        """Call `callback` now, or after the commit of the enclosing `open_transaction`, if that succeeds."""
+        if self._transaction_depth:
+            self._commit_callbacks.append(callback)
+        else:
+            callback()
 
     def get_outbox_message(self, message_id: bytes) -> OutboxMessage | None:
         rows = self.execute_statement("SELECT * FROM outbox WHERE message_id = ?", message_id)
