@@ -162,10 +162,14 @@ class SosService:
         if alert.cancellation is None:
             copies = list_sent_copies(self._store, NoticeKind.SOS, notice_id)
             notice = Notice(NoticeKind.SOS_CANCEL, notice_id)
+            original = None  # All copies are one written message, which a recipient shows once.
             with self._messenger.fanout.open_transaction():
                 for is_emergency in True, False:
                     recipients = dict.fromkeys(c.recipient for c in copies if c.is_emergency == is_emergency)
-                    self._messenger.send_notice(list(recipients), notice, now_s, SOS_EXPIRY_S, is_emergency)
+                    sent = self._messenger.send_notice(
+                        list(recipients), notice, now_s, SOS_EXPIRY_S, is_emergency, original=original
+                    )
+                    original = next(iter(sent), None)
         return self.get_alert(notice_id)
 
     def record_repetition(self, notice_id: bytes) -> None:

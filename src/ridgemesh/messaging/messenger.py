@@ -380,7 +380,9 @@ class Messenger:
         self, content: Content, is_emergency: bool, original: OutboxMessage | None
     ) -> MessageRecord:
         records = self._members.records
-        return records.repeat_record(original) if original else records.create_record(content, is_emergency)
+        if original:
+            return records.repeat_record(original)._replace(is_emergency=is_emergency)
+        return records.create_record(content, is_emergency)
 
     def _encode_lxmf_message(
         self,

@@ -1,5 +1,6 @@
 """Which copies of a notice are one message, and what each of them adds to it."""
 
+from dataclasses import replace
 from itertools import permutations
 from random import Random
 
@@ -9,9 +10,10 @@ from support.simulation import call_node, create_simulation
 
 from ridgemesh.crypto.roster import Role
 from ridgemesh.incident.sos import SosService
-from ridgemesh.messaging.model import COMMAND_RECIPIENT, Notice, NoticeKind, get_notice
+from ridgemesh.messaging.model import COMMAND_RECIPIENT, Location, Notice, NoticeKind, get_notice
 from ridgemesh.messaging.notices import resend_notice
 from ridgemesh.messaging.store.conversations import list_conversation_messages, list_conversations
+from ridgemesh.messaging.store.database import open_database
 
 LONG_TEXT = Random(0).randbytes(100).hex()
 
@@ -71,3 +73,63 @@ def test_assignment_that_loses_is_listed_before_the_one_in_force(network, sender
         network.advance_time(30)
     messages = list_conversation_messages(sender.store, COMMAND_RECIPIENT)
     assert [(m.content.text, m.is_late) for m in messages if m.author] == [("STOP", False), ("Enter", True)]
+
+
+@pytest.mark.parametrize("kind", list(NoticeKind))
+@pytest.mark.parametrize(
+    "change",
+    [{"text": "Other"}, {"team": "Dogs"}, {"location": Location(46.5, 7.5)}, {"fix_age_s": 9}],
+    ids=lambda change: next(iter(change)),
+)
+def test_proven_notice_is_saved_if_any_field_differs(network, sender, recipient, kind, change):
+    first = Notice(kind, b"notice", "Sweep", Location(46, 7), 5, "Hasty")
+    notices = [first, replace(first, **change)]
+    assert send_notices(network, recipient, sender, notices) == notices
+
+
+def test_proven_team_notice_is_saved_if_only_its_members_differ(network, sender, recipient):
+    notices = [Notice(NoticeKind.TEAM, b"notice", team="Hasty", members=bytes([0, 1, 0, n])) for n in (2, 3)]
+    assert send_notices(network, recipient, sender, notices) == notices
+
+
+@pytest.mark.parametrize("kind", ["sos_ack", "sos_cancel", "sos_close", "team", "marker_removal"])
+def test_equal_notices_are_two_messages_and_their_resends_are_none(network, sender, recipient, kind):
+    notices = [Notice(NoticeKind(kind), b"notice")] * 2
+    assert send_notices(network, recipient, sender, notices) == notices
+
+
+def send_notices(network, author, handheld, notices):
+    """Send `notices` in one second, resend them, and return what `handheld` has saved."""
+    addresses, messenger = [handheld.identity.address], author.messenger
+    handheld.messenger.send_notice([COMMAND_RECIPIENT], Notice(NoticeKind.SOS, b"notice"), 0, 600, True)
+    network.advance_time(10)
+    messages = [
+        messenger.send_notice(addresses, n, network.now_s, 600, False, is_shared=True)[0] for n in notices
+    ]
+    network.advance_time(60)
+    messages += [resend_notice(messenger, message, addresses, network.now_s)[0] for message in messages]
+    network.advance_time(60)
+    assert {author.get_message_status(message) for message in messages} == {"delivered"}
+    return [message.content for message in handheld.store.list_inbox(after_row_id=0)]
+
+
+def test_repeated_acknowledgement_of_a_coordinator_that_lost_its_disk_is_saved(network, sender, recipient):
+    alert = SosService(sender.messenger).send_alert(None, network.now_s).message
+    message_ids = []
+    for _ in range(2):
+        network.advance_time(200)  # The second time, the SOS returns as a repetition.
+        acknowledged = SosService(recipient.messenger).acknowledge_alert(
+            alert.content.notice_id, network.now_s
+        )
+        network.advance_time(30)
+        assert recipient.get_message_status(acknowledged.acknowledgements[0]) == "delivered"
+        message_ids.append(acknowledged.acknowledgements[0].message_id)
+        recipient.database = open_database(":memory:")
+        recipient.restart_messenger()
+        network.advance_time(1000)
+    assert [message.message_id for message in sender.store.list_inbox(after_row_id=0)] == message_ids
+
+
+def test_position_completes_a_copy_of_an_sos_that_lacked_it(network, sender, recipient):
+    notices = [Notice(NoticeKind.SOS, b"notice"), Notice(NoticeKind.SOS, b"notice", location=Location(46, 7))]
+    assert send_notices(network, recipient, sender, notices) == notices[1:]

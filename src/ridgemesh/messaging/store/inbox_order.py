@@ -7,6 +7,7 @@ key plus a multiple of `_EPOCH_KEYS`, which rises when that clock is set back to
 Earlier releases also raised it for members.
 """
 
+from dataclasses import replace
 from typing import Any, NamedTuple
 
 from ridgemesh.messaging.delivery.records import ORDER_KEY_COUNT, SEQUENCE_COUNT
@@ -14,11 +15,11 @@ from ridgemesh.messaging.model import (
     EXPIRY_S_MAX,
     FIX_AGE_S_MAX,
     Answer,
+    Content,
     InboxMessage,
     Location,
     Notice,
     NoticeKind,
-    get_notice,
     is_position_report,
 )
 from ridgemesh.messaging.store.messages import MessageStore
@@ -29,7 +30,8 @@ RESTART_GAP_KEYS = 3 * PROMPT_AGE_S_MAX * SEQUENCE_COUNT
 _EPOCH_KEYS = ORDER_KEY_COUNT
 _STORED_KEY_MAX = 2**63 - 1
 _UNASSIGNED_KEY_ERROR = 2 * SEQUENCE_COUNT  # The key of a row from schema 2 is within 2 s of its creation.
-_ANSWER_KINDS = (NoticeKind.SOS_ACK, NoticeKind.SOS_CLOSE)
+# The author of such a notice draws a random id for it, which no other message has.
+_SELF_IDENTIFYING_KINDS = (NoticeKind.GROUP, NoticeKind.CALLOUT, NoticeKind.SOS)
 _STREAMS = {"order_key": "NOT is_report", "fix_order_key": "fix_order_key IS NOT NULL"}
 
 
@@ -59,18 +61,19 @@ def save_inbox_message(
 
     Call it in a transaction.
     """
-    if not is_duplicate(store, message, order):
-        columns |= compute_order_columns(store, message, order)
-        if order.fix_key is not None:  # A later fix of unknown age is at least as new as this one.
-            store.execute_statement(
-                "UPDATE inbox SET assigned_fixed_at_s = ?1"
-                " WHERE sender = ?2 AND fix_order_key > ?3 AND fix_age_s = ?4 AND fixed_at_s < ?1",
-                *(columns["assigned_fixed_at_s"], message.sender, columns["assigned_fix_order_key"]),
-                FIX_AGE_S_MAX,
-            )
-        return store.add_inbox_message(message, **columns)
-    copy = _find_notice_copy(store, message, order) if isinstance(message.content, Notice) else None
-    return copy and _complete_notice(store, copy, message)
+    if store.merge_duplicate(message):
+        return None
+    if copy := find_other_copy(store, message, order):
+        return _complete_notice(store, copy, message) if isinstance(message.content, Notice) else None
+    columns |= compute_order_columns(store, message, order)
+    if order.fix_key is not None:  # A later fix of unknown age is at least as new as this one.
+        store.execute_statement(
+            "UPDATE inbox SET assigned_fixed_at_s = ?1"
+            " WHERE sender = ?2 AND fix_order_key > ?3 AND fix_age_s = ?4 AND fixed_at_s < ?1",
+            *(columns["assigned_fixed_at_s"], message.sender, columns["assigned_fix_order_key"]),
+            FIX_AGE_S_MAX,
+        )
+    return store.add_inbox_message(message, **columns)
 
 
 def is_duplicate(store: MessageStore, message: InboxMessage, order: WrittenOrder) -> bool:
@@ -78,36 +81,9 @@ def is_duplicate(store: MessageStore, message: InboxMessage, order: WrittenOrder
     return store.merge_duplicate(message) or find_other_copy(store, message, order) is not None
 
 
-def _find_notice_copy(store: MessageStore, message: InboxMessage, order: WrittenOrder) -> InboxMessage | None:
-    """Return the row that shows the same notice as `message`, preferring the one with its id."""
-    notice = get_notice(message)
-    # Each coordinator's own answer to an SOS counts. A resend has the key of its original.
-    copies = store.select_inbox(
-        "WHERE notice_kind = ? AND notice_id = ? AND +sender = ? AND (? OR author IS ? OR order_key % ? = ?)"
-        " ORDER BY message_id = ? DESC, length(text) DESC",
-        *(notice.kind, notice.notice_id, message.sender),
-        *(notice.kind not in _ANSWER_KINDS, message.author, _EPOCH_KEYS, order.key, message.message_id),
-    )
-    if notice.kind is NoticeKind.TEAM and message.is_to_command:  # Each report of a handheld is an event.
-        copies = store.select_inbox(
-            "WHERE notice_kind = 'team' AND notice_id = ? AND +sender = ?"
-            " AND (message_id = ? OR order_key % ? = ? AND created_at_s = ?)",
-            *(notice.notice_id, message.sender, message.message_id),
-            *(_EPOCH_KEYS, order.key, message.created_at_s),
-        )
-        return next(iter(copies), None)
-    for copy in copies:
-        shorter_text, longer_text = sorted((get_notice(copy).text, notice.text), key=len)
-        # A repetition of an SOS may have only the start of its text.
-        end = len(shorter_text) if notice.kind is NoticeKind.SOS else None
-        if copy.message_id == message.message_id or longer_text[:end] == shorter_text:
-            return copy
-    return None
-
-
 def _complete_notice(store: MessageStore, copy: InboxMessage, message: InboxMessage) -> InboxMessage | None:
-    """Give the saved `copy` the longer text of `message`, or share it if `message` is for `command`."""
-    is_longer = len(get_notice(message).text) > len(get_notice(copy).text)
+    """Give the saved `copy` the whole content of `message`, or share it if `message` is for `command`."""
+    is_longer = not _is_part_of(message.content, copy.content)
     if not is_longer and message.is_to_command <= copy.is_to_command:
         return None
     row = store.update_inbox_message(
@@ -144,24 +120,41 @@ def _move_to_shared_conversation(store: MessageStore, message: InboxMessage) -> 
 
 
 def find_other_copy(store: MessageStore, message: InboxMessage, order: WrittenOrder) -> InboxMessage | None:
-    """Return the row that has `message` under another id, as happens when its sender resends it."""
+    """Return the row of the same written message, which a resend or another recipient's copy gives a new id.
+
+    This is the only deduplication besides the message id. It requires the same sender, the same full content,
+    and the same creation time and sequence, or else the same random notice id.
+    """
     content = message.content
-    if isinstance(content, Notice):
-        return _find_notice_copy(store, message, order)
-    if isinstance(content, Location) or not order.is_key_unique:
+    # Neither an epoch nor `raise_order_keys` changes the sequence of a key.
+    identity = f"created_at_s = ? AND coalesce((assigned_order_key - ?) % {SEQUENCE_COUNT}, 0) = 0"
+    values: tuple[object, ...] = message.created_at_s, order.key
+    if isinstance(content, Notice) and content.kind in _SELF_IDENTIFYING_KINDS:
+        identity, values = "1", ()
+    elif isinstance(content, Location) or not order.is_key_unique:
         return None
-    value: bytes | int
-    if isinstance(content, Answer):
-        selection, value = "notice_kind = 'answer' AND notice_id = ? AND +sender = ?", content.callout_prefix
+    if isinstance(content, Notice):
+        selection = "notice_kind = ? AND notice_id = ? AND +sender = ?"
+        values = content.kind, content.notice_id, message.sender, *values
+    elif isinstance(content, Answer):
+        selection = "notice_kind = 'answer' AND notice_id = ? AND +sender = ?"
+        values = content.callout_prefix, message.sender, *values
     else:
         selection = "order_key >= ? AND sender = ? AND NOT is_report"
-        value = min(order.key, int(message.created_at_s) * SEQUENCE_COUNT) - _UNASSIGNED_KEY_ERROR
-    # Neither an epoch nor `raise_order_keys` changes the sequence of a key.
-    copies = store.select_inbox(
-        f"WHERE {selection} AND created_at_s = ? AND coalesce((assigned_order_key - ?) % ?, 0) = 0",
-        *(value, message.sender, message.created_at_s, order.key, SEQUENCE_COUNT),
-    )
-    return next((copy for copy in copies if copy.content == content), None)
+        key_min = min(order.key, int(message.created_at_s) * SEQUENCE_COUNT) - _UNASSIGNED_KEY_ERROR
+        values = key_min, message.sender, *values
+    copies = store.select_inbox(f"WHERE {selection} AND {identity} ORDER BY length(text) DESC", *values)
+    matches = (c for c in copies if _is_part_of(content, c.content) or _is_part_of(c.content, content))
+    return next(matches, None)
+
+
+def _is_part_of(part: Content, whole: Content) -> bool:
+    """Return whether `whole` has all of `part`. A repetition of an SOS may lack its text's end or its fix."""
+    if isinstance(part, Notice) and isinstance(whole, Notice) and part.kind is NoticeKind.SOS:
+        whole = replace(whole, text=whole.text[: len(part.text)])
+        if part.location is None:
+            whole = replace(whole, location=None, fix_age_s=part.fix_age_s)
+    return part == whole
 
 
 def compute_order_columns(store: MessageStore, message: InboxMessage, order: WrittenOrder) -> dict[str, Any]:
@@ -180,7 +173,8 @@ def compute_order_columns(store: MessageStore, message: InboxMessage, order: Wri
     if isinstance(notice, Notice) and notice.kind is NoticeKind.TEAM and not message.is_to_command:
         # An assignment that has lost to a later version must not read as the one in force.
         query = "SELECT order_key - 1 FROM inbox WHERE notice_kind = 'team' AND notice_id > ? AND +sender = ?"
-        key = min([key, *(row[0] for row in store.execute_statement(query, notice.notice_id, sender))])
+        key_max = min([key, *(row[0] for row in store.execute_statement(query, notice.notice_id, sender))])
+        key = key_max - (key_max - key) % SEQUENCE_COUNT  # The sequence identifies the message.
     successor = _find_neighbor(store, sender, stream, key, is_successor=True)
     return columns | {"assigned_order_key": key, "successor_row_id": successor and successor.list_row_id}
 

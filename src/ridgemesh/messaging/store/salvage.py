@@ -272,10 +272,10 @@ class Salvager:
     def _find_message(self, table: str, row: Row) -> Row | None:
         condition, names = "message_id = ?", ["message_id"]
         if table == "inbox":  # A better copy of a notice takes over its row, with another id.
-            names += ["row_id", "sender", "notice_kind", "notice_id", "author"]
+            names += ["row_id", "sender", "notice_kind", "notice_id", "author", "created_at_s"]
             condition += " OR (row_id, sender, notice_kind, notice_id) = (?, ?, ?, ?) AND author IS ?"
-            condition += " AND notice_kind != 'answer'"  # Every answer has the `notice_id` of its call-out.
-            condition += " AND NOT (notice_kind = 'team' AND is_to_command)"  # Each report is an event.
+            condition += " AND notice_kind NOT IN ('answer', 'team')"  # No copy of these is better.
+            condition += " AND (created_at_s = ? OR notice_kind = 'sos')"
         query = f"SELECT {', '.join(row)} FROM {table} WHERE {condition}"
         return next(map(dict, self._store.execute_statement(query, *map(row.get, names))), None)
 

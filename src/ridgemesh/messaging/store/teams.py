@@ -35,7 +35,7 @@ def read_reported_notice_ids(store: MessageStore, notice_id_max: bytes) -> dict[
 
 def list_received_team_notices(store: MessageStore) -> list[InboxMessage]:
     """Return the newest version first."""
-    return store.select_inbox("WHERE notice_kind = 'team' ORDER BY notice_id DESC")
+    return store.select_inbox("WHERE notice_kind = 'team' ORDER BY notice_id DESC, order_key DESC")
 
 
 def get_newest_team_notice_id(store: MessageStore) -> bytes:
