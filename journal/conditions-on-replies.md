@@ -14,6 +14,6 @@ The brief admits every reply from a recent contact, without conditions. This lis
 | The gateway's disk is empty, and it must fetch a replica | It cannot know its contacts sooner, and P4 forbids admitting packets for others. |
 | Every copy of the whitelist is lost | The same, until the handheld is heard. |
 | The hub drops a reply while the gateway is disconnected | The reply never reaches a gateway, and a Reticulum hub stores nothing. |
-| The radio loses a reply, a modem drops it, or an aggregate proof stays behind when its handheld moves | These replies were admitted. A member's retry repairs each. The modem's part is a [known issue](../README.md#known-issues). |
+| The radio loses a reply, a modem drops it, or an aggregate proof stays behind when its handheld moves | These replies were admitted. A member's retry repairs each. The modem's part is a [known issue](../docs/known-issues.md). |
 
 The limits on [strangers](bugs/11-11-same-size-message.md) are no condition on P5, because a stranger was not contacted.
