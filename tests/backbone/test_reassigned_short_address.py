@@ -5,14 +5,14 @@ from random import Random
 import pytest
 
 from ridgemesh.backbone.member_channel import MemberChannel, Message, MessageType
-from ridgemesh.core.arena import Arena
+from ridgemesh.core.record_cache import RecordCache
 from ridgemesh.crypto.identity import generate_identity
 from ridgemesh.crypto.roster import Role, Roster, create_member
 from ridgemesh.crypto.roster_changes import sign_roster
 
 
-@pytest.mark.parametrize("has_arena", [False, True])
-def test_running_channel_reaches_the_new_owner(has_arena):
+@pytest.mark.parametrize("is_bounded", [False, True])
+def test_running_channel_reaches_the_new_owner(is_bounded):
     random, packets = Random(1), []
     authority, sender, *owners = (generate_identity(random) for _ in range(4))
 
@@ -29,7 +29,7 @@ def test_running_channel_reaches_the_new_owner(has_arena):
             roster=roster,
             district_key=bytes(32),
             send_packet=packets.append,
-            arena=Arena(65_536) if has_arena else None,
+            keys=RecordCache(bytearray(72), 16) if is_bounded else None,
             random=random,
             now_s=0,
         )

@@ -93,7 +93,6 @@ class Coordinator(HubClient):
             roster=self.rig.roster,
             district_key=DISTRICT_KEY,
             send_packet=lambda packet: self.send_packet(packet.destination, packet.body),
-            arena=Arena(DEFAULT_STATE_BUDGET_BYTES),
             random=self.rig.random,
             now_s=self.rig.now_s,
         )

@@ -16,7 +16,6 @@ from random import Random
 from typing import NamedTuple
 
 from ridgemesh.backbone.member_codec import (
-    PAIRWISE_KEY_BYTES,
     UINT32_RANGE,
     BodyType,
     DistrictCodec,
@@ -27,9 +26,8 @@ from ridgemesh.backbone.member_codec import (
     encrypt_message,
 )
 from ridgemesh.backbone.packet import BackbonePacket, PacketType
-from ridgemesh.backbone.replay import WINDOW_BYTES, Rejection, advance_window
-from ridgemesh.core.arena import Arena
-from ridgemesh.core.record_cache import KEY_BYTES, RecordCache, UnboundedRecordCache
+from ridgemesh.backbone.replay import Rejection, advance_window
+from ridgemesh.core.record_cache import RecordCache, TieredRecordCache, UnboundedRecordCache
 from ridgemesh.crypto.identity import Identity
 from ridgemesh.crypto.roster import Member, Role, Roster
 
@@ -73,9 +71,9 @@ class Message(NamedTuple):
 class MemberChannel:
     """One member's end of the channel. Create one per boot.
 
-    It caches `window_count` replay windows and `key_count` pairwise keys. Losing a window costs one
-    challenge. `acquire_work(body, now_s)` returns whether a packet may cause a reply before it is known to
-    be fresh. Without `arena`, it keeps the window and the key of every peer in the roster.
+    It caches replay windows in `windows` and pairwise keys in `keys`, or without them those of every peer.
+    Losing a window costs one challenge. `acquire_work(body, now_s)` returns whether a packet may cause a
+    reply before it is known to be fresh.
     """
 
     def __init__(
@@ -86,11 +84,10 @@ class MemberChannel:
         roster: Roster,
         district_key: bytes,
         send_packet: Callable[[BackbonePacket], bool],
-        arena: Arena | None,
         random: Random,
         now_s: float,
-        window_count: int = 1024,
-        key_count: int = 1024,
+        windows: TieredRecordCache | None = None,
+        keys: RecordCache | None = None,
         acquire_work: Callable[[bytes, float], bool] = lambda body, now_s: True,
     ) -> None:
         self.own_short_address = short_address
@@ -103,15 +100,9 @@ class MemberChannel:
         self._session_id = random.getrandbits(32)
         self._boot_id = random.getrandbits(64)
         self._counter = 0
-        self._windows, self._keys = (
-            RecordCache(arena.allocate_buffer(name, count * (KEY_BYTES + value_bytes)), value_bytes)
-            if arena
-            else UnboundedRecordCache()
-            for name, count, value_bytes in (
-                ("replay_windows", window_count, WINDOW_BYTES),
-                ("peer_keys", key_count, PAIRWISE_KEY_BYTES),
-            )
-        )
+        self._windows = windows or UnboundedRecordCache()
+        self._keys = keys or UnboundedRecordCache()
+        self.other_version_count = 0
 
     def set_district_keys(self, district_keys: Sequence[bytes]) -> None:
         """Call this after every change of the membership. A merge can give a short address a new owner."""
@@ -134,6 +125,7 @@ class MemberChannel:
         """Open the `body` of a DATA packet for this member's address, and send or answer a challenge."""
         decoded = self._codec.decode_body(self._identity.address, body)
         if decoded is None:
+            self.other_version_count += self._codec.is_other_version(self._identity.address, body)
             return Rejection.UNTAGGED
         stamp, ciphertext = decoded
         peer = self._get_peer(stamp.origin)

@@ -1,10 +1,10 @@
 """The two cryptographic layers of a packet between gateways and coordinators.
 
-    format 1, tag 12, masked stamp 28, ciphertext
+    version 1, tag 12, masked stamp 28, ciphertext
 
 The outer layer uses the district key. It rejects a stranger's packet for the cost of one hash, and hides the
 stamp from hubs: the tag covers the plain stamp and is the nonce of its mask, as in SIV. The inner layer is
-AES-SIV under the key of the two ends, with the destination and the stamp as associated data.
+AES-SIV under the key of the two ends, with the version, destination and stamp as associated data.
 """
 
 import hmac
@@ -17,6 +17,7 @@ from typing import NamedTuple
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESSIV
 
+from ridgemesh.core.protocol import PROTOCOL_VERSION
 from ridgemesh.core.result_cache import cache_in_simulation
 from ridgemesh.crypto.identity import Identity, exchange_keys
 
@@ -25,7 +26,8 @@ PAIRWISE_KEY_BYTES = 16
 CLOCK_TICKS_PER_S = 20
 UINT32_RANGE = 1 << 32
 
-_FORMAT = b"\xd2"
+_FORMAT_PREFIX = 0xD  # The high 4 bits of the first byte. The others are the protocol version.
+_FORMAT = bytes([_FORMAT_PREFIX << 4 | PROTOCOL_VERSION])
 _TAG_BYTES = 12
 _STAMP = struct.Struct(f">HIII{NONCE_BYTES}sBB")
 _STAMP_OFFSET = len(_FORMAT) + _TAG_BYTES
@@ -68,9 +70,18 @@ class DistrictCodec:
 
     def decode_body(self, destination: bytes, body: bytes) -> tuple[Stamp, bytes] | None:
         """Return the stamp and the ciphertext, or None unless `body` has a valid tag for `destination`."""
-        if not body.startswith(_FORMAT) or len(body) < _CIPHERTEXT_OFFSET:
-            return None
-        for key in self._keys:
+        return self._verify_body(destination, body) if body.startswith(_FORMAT) else None
+
+    def is_other_version(self, destination: bytes, body: bytes) -> bool:
+        """Return whether `body` is from this district's release of another protocol version.
+
+        Every version must therefore keep the outer layer, whose tag does not cover the first byte.
+        """
+        is_candidate = body and body[0] >> 4 == _FORMAT_PREFIX and not body.startswith(_FORMAT)
+        return bool(is_candidate and self._verify_body(destination, body))
+
+    def _verify_body(self, destination: bytes, body: bytes) -> tuple[Stamp, bytes] | None:
+        for key in self._keys if len(body) >= _CIPHERTEXT_OFFSET else ():
             if decoded := _decode_body(key, destination, body):
                 return decoded
         return None
@@ -92,14 +103,14 @@ def derive_pairwise_key(identity: Identity, peer_public_key: bytes) -> bytes:
 
 
 def encrypt_message(pairwise_key: bytes, destination: bytes, stamp: Stamp, plaintext: bytes) -> bytes:
-    return _create_cipher(pairwise_key).encrypt(plaintext, [destination + _STAMP.pack(*stamp)])
+    return _create_cipher(pairwise_key).encrypt(plaintext, [_FORMAT + destination + _STAMP.pack(*stamp)])
 
 
 @cache_in_simulation(4096)
 def decrypt_message(pairwise_key: bytes, destination: bytes, stamp: Stamp, ciphertext: bytes) -> bytes:
     """Return the plaintext, which is empty only if `ciphertext` is not authentic."""
     try:
-        return _create_cipher(pairwise_key).decrypt(ciphertext, [destination + _STAMP.pack(*stamp)])
+        return _create_cipher(pairwise_key).decrypt(ciphertext, [_FORMAT + destination + _STAMP.pack(*stamp)])
     except (InvalidTag, ValueError):
         return b""
 

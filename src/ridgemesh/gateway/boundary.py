@@ -28,7 +28,7 @@ from ridgemesh.gateway.forwarding.outbound import OutboundForwarder
 from ridgemesh.gateway.paths.announce_store import AnnounceStore
 from ridgemesh.gateway.paths.state_machine import PathStateMachine
 from ridgemesh.gateway.peers.attachments import Attachments
-from ridgemesh.gateway.peers.channel import PeerChannel
+from ridgemesh.gateway.peers.channel import PeerChannel, borrow_window_cache
 from ridgemesh.gateway.peers.hold_queue import HoldQueue
 from ridgemesh.gateway.peers.messages import (
     MEMBER_KINDS,
@@ -54,6 +54,7 @@ RADIO_STATE_BYTES_MIN = 10_960
 # Handhelds' paths have their own tunnel, so that the gateway can reach its peers before it restores them.
 _HANDHELD_TUNNEL_HASH = sha256(b"ridgemesh handhelds").digest()
 _PEER_QUERY_DURATION_S = 0.7  # Two round trips through the hub, since the batch may be challenged.
+_CACHE_BYTES = ATTRIBUTE_BYTES_MAX + FIRST_ID_BYTES_MAX  # At the end of the remote table.
 _VERDICTS = {
     Rejection.UNTAGGED: Verdict.UNAUTHENTICATED,
     Rejection.UNAUTHENTICATED: Verdict.UNAUTHENTICATED,
@@ -109,29 +110,31 @@ class Boundary:
             is_paced=True,
             handle_loss=self._handle_loss,
         )
+        self._create_whitelist(arena, short_address, radio_bytes, now_s)
+        remote_table = self.whitelist.tables[EntryKind.REMOTE]
+        windows = borrow_window_cache(remote_table, len(remote_table.rows) - _CACHE_BYTES)
         self.channel = PeerChannel(
-            arena, identity, short_address, roster, district_key, self._session, random, now_s
+            arena, windows, identity, short_address, roster, district_key, self._session, random, now_s
         )
+        self._replicator = Replicator(arena, self.channel, self._journal, self.whitelist)
         self._pacer = AnnouncePacer(self._session, self.channel, now_s)
         self._alerts = AlertCache(flash, self._journal, self.channel)
-        self._create_whitelist(arena, radio_bytes, now_s)
         self._create_forwarders(arena, radio_parameters, now_s)
 
-    def _create_whitelist(self, arena: Arena, radio_bytes: int, now_s: float) -> None:
+    def _create_whitelist(self, arena: Arena, short_address: int, radio_bytes: int, now_s: float) -> None:
         """Give the whitelist all of `arena` but `radio_bytes` and the state of the parts that follow it."""
         later_parts = BoundaryFilter, Replicator, HoldQueue, RadioBacklog, DeliveryRouter, InboundForwarder
-        reserved_bytes = radio_bytes + sum(part.STATE_BYTES for part in later_parts)
+        reserved_bytes = radio_bytes + sum(part.STATE_BYTES for part in (PeerChannel, *later_parts))
         whitelist = self.whitelist = Whitelist(
             arena,
             reserved_bytes,
-            ATTRIBUTE_BYTES_MAX + FIRST_ID_BYTES_MAX,
+            _CACHE_BYTES,
             self._journal,
-            self.channel.own_short_address,
+            short_address,
             self._replicate_records,
             now_s,
         )
         self._filter = BoundaryFilter(arena, whitelist.tables, self._identity.address, self._receive_packet)
-        self._replicator = Replicator(arena, self.channel, self._journal, whitelist)
 
     def _create_forwarders(self, arena: Arena, radio_parameters: RadioParameters, now_s: float) -> None:
         """Create the radio, and the parts that move packets between it and the backbone."""
@@ -243,7 +246,11 @@ class Boundary:
         return {
             "backbone": self._filter.get_status(),
             "backlog": self.backlog.get_status(),
-            "uplink": {**self._session.get_status(), "phase": self.phase.value},
+            "uplink": {
+                **self._session.get_status(),
+                "phase": self.phase.value,
+                "other_version_packets": self.channel.other_version_count,
+            },
             "whitelist": self.whitelist.get_status(),
             "outbound": {
                 "forwarded": self._outbound.forwarded_count,

@@ -59,7 +59,6 @@ class CoordinatorNode(BackboneEndpointNode):
             roster=roster,
             district_key=membership.district_key,
             send_packet=self._session.send_packet,
-            arena=None,
             random=context.random,
             now_s=now_s,
         )
@@ -142,6 +141,8 @@ class CoordinatorNode(BackboneEndpointNode):
     def get_status(self, now_s: float) -> dict[str, Any]:
         return super().get_status(now_s) | {
             "membership": self.updater.get_status(),
+            "uplink": self._session.get_status()
+            | {"other_version_packets": self._channel.other_version_count},
             "incident_log": self.replica.get_status(self._session.is_ready, now_s),
         }
 

@@ -10,7 +10,7 @@ const getOutageOccurrence = (daemon) => `alone:${daemon.process_id}`;
 const getStorage = (occurrence) => (occurrence?.startsWith("alone:") ? sessionStorage : localStorage);
 
 /** A warning with an `occurrence` can be dismissed until that value changes. */
-function listWarnings({ membership, messages, radio, daemon, incident_log: log }) {
+function listWarnings({ membership, messages, radio, uplink, daemon, incident_log: log }) {
   const logState = daemon.is_hub_connected && log?.state; // Otherwise the header says "No hub".
   return [
     membership?.is_revoked && {
@@ -38,6 +38,10 @@ function listWarnings({ membership, messages, radio, daemon, incident_log: log }
     radio?.other_version_frames && {
       text: "A radio of this district runs an older release and cannot exchange messages with this one. Upgrade it.",
       occurrence: `version:${daemon.process_id}`,
+    },
+    uplink?.other_version_packets && {
+      text: "A gateway or coordinator of this district runs another release and cannot exchange messages with this one. Upgrade all nodes together.",
+      occurrence: `uplink-version:${daemon.process_id}`,
     },
     messages.refused_outsider_messages && {
       text: "Messages from outsiders were refused to save disk space. Members' messages have a reserve.",
