@@ -4,6 +4,7 @@ import json
 import signal
 import socket
 import subprocess
+import time
 from contextlib import ExitStack
 
 import pytest
@@ -76,6 +77,23 @@ def test_nodes_of_a_lost_shard_count_as_crashed(tmp_path, machines):
     assert report["frames"]["received"] > 0
     assert (report["socket_dropped_packets_by_node"], report["socket_dropped_load_bytes"]) == ({}, 0)
     assert surviving_shard.wait(TIMEOUT_S) == 0
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("is_lost", [False, True])
+def test_paused_shard_makes_the_timing_invalid_or_is_lost(tmp_path, machines, is_lost):
+    events = [create_send(1, *pair) for pair in (("base", "desk"), ("desk", "base"))]
+    controller, _, paused_shard = machines.start_shards(write_scenario(tmp_path, 60, events))
+    wait_for_line(controller, "2 delivered")
+    paused_shard.send_signal(signal.SIGSTOP)
+    if is_lost:
+        wait_for_line(controller, "shard 2 was lost")
+    else:
+        time.sleep(3)
+    paused_shard.send_signal(signal.SIGCONT)
+    report = read_report(controller, 60)
+    assert [shard["lost_at_s"] is not None for shard in report["shards"]] == [False, is_lost]
+    assert is_lost or not report["is_timing_valid"]
 
 
 def test_controller_refuses_other_scenarios_and_shards_end_with_it(tmp_path, machines):

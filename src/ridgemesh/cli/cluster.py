@@ -98,6 +98,12 @@ def command(
         configure_logging()
         plan = ShardPlan(scenario, shard_count, parse_tcp_address(controller, port_min=0))
         report = asyncio.run(run_controller(plan, trace_file, is_plain_tnc, _print_progress))
+    if not report["is_timing_valid"]:
+        click.echo(
+            f"INVALID TIMING: the testbed was behind real time for {report['testbed_late_share']:.1%} of the "
+            "run, so the times do not measure the product. Use more cores or more shards.",
+            err=True,
+        )
     if not as_json:
         for name in "process_count", "peak_pss_bytes", "scheduler_lag_max_s":
             click.echo(f"{name:<26}{report[name]}")

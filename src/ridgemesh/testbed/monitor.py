@@ -15,7 +15,7 @@ from ridgemesh.testbed.sim.scheduler import Scheduler
 
 
 class RunMonitor:
-    """The radio `medium`, and the `recorder` that observes it."""
+    """The radio `medium`, and the `recorder` that observes it, which may be in another process."""
 
     def __init__(
         self,
@@ -24,12 +24,13 @@ class RunMonitor:
         scheduler: Scheduler,
         trace_file: TextIO | None,
         is_plain_tnc: bool,
+        recorder: Recorder | None = None,
     ) -> None:
         self.scenario = scenario
         self.scheduler = scheduler
         # The medium and the measurements use the true airtime; nodes get `scenario.radio`.
         radio = replace(scenario.radio, preamble_s=scenario.radio.preamble_s + scenario.extra_preamble_s)
-        self.recorder = Recorder(replace(scenario, radio=radio), district, scheduler, trace_file)
+        self.recorder = recorder or Recorder(replace(scenario, radio=radio), district, scheduler, trace_file)
         self.medium = Medium(
             radio,
             scenario.get_names(*RADIO_ROLES),

@@ -1,20 +1,19 @@
-"""Shard 0 of a cluster: the radio medium and the promise checker for the nodes of all other shards."""
+"""Shard 0 of a cluster: the radio medium for the nodes of all other shards, and the owner of their record."""
 
 import asyncio
 import gc
 import logging
 import time
-import zlib
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from contextlib import ExitStack, closing
 from dataclasses import dataclass, field
-from typing import Any, TextIO
+from functools import partial
+from typing import Any, TextIO, cast
 
 from ridgemesh.core.errors import InputError
 from ridgemesh.daemon.connection import open_listener
-from ridgemesh.messaging.store.database import open_database
-from ridgemesh.messaging.store.messages import MessageStore
 from ridgemesh.testbed.cluster.metrics import ProcessMetrics, merge_metrics
+from ridgemesh.testbed.cluster.run_record import RunRecord
 from ridgemesh.testbed.cluster.scheduler import RealTimeScheduler
 from ridgemesh.testbed.cluster.shard_protocol import (
     JOIN_TIMEOUT_S,
@@ -23,11 +22,12 @@ from ridgemesh.testbed.cluster.shard_protocol import (
     ShardPlan,
 )
 from ridgemesh.testbed.cluster.tasks import TaskFactory
+from ridgemesh.testbed.cluster.worker import MethodProxy, Worker
 from ridgemesh.testbed.monitor import RunMonitor
+from ridgemesh.testbed.recorder import Recorder
 from ridgemesh.testbed.replayer import get_node_name
-from ridgemesh.testbed.report.summary import create_timeline, summarize_group
+from ridgemesh.testbed.report.summary import count_frames
 from ridgemesh.testbed.scenario.district import create_district
-from ridgemesh.testbed.scenario.model import CalloutEvent, SendEvent
 
 _logger = logging.getLogger(__name__)
 
@@ -59,21 +59,33 @@ class _RemoteHost:
 class Controller:
     """A shard that disconnects or falls silent is lost: its nodes count as crashed from then on."""
 
-    def __init__(self, plan: ShardPlan, trace_file: TextIO | None, is_plain_tnc: bool) -> None:
+    def __init__(
+        self,
+        plan: ShardPlan,
+        trace_file: TextIO | None,
+        is_plain_tnc: bool,
+        report_progress: Callable[[RunMonitor], None],
+    ) -> None:
         scenario = plan.scenario
-        self.scheduler = RealTimeScheduler(scenario.end_s)
-        self.monitor = RunMonitor(
-            scenario, create_district(scenario), self.scheduler, trace_file, is_plain_tnc
+        self.scheduler = RealTimeScheduler(scenario.end_s, scenario.warmup_s)
+        district = create_district(scenario)
+        self._worker = Worker(
+            partial(RunRecord, scenario, district, trace_file, report_progress), self.scheduler
         )
+        recorder = cast(Recorder, MethodProxy(self._worker.send_call, "recorder"))
+        self._monitor = RunMonitor(scenario, district, self.scheduler, None, is_plain_tnc, recorder)
         self._plan = plan
         self._shards: dict[int, _JoinedShard] = {}
         self._all_joined = asyncio.Event()
 
     async def start_run(self, resources: ExitStack, create_task: TaskFactory) -> None:
         """Wait for every shard, then start scenario time."""
+        await self._worker.start_process(resources)
+        self._report = asyncio.ensure_future(self._worker.receive_result())
+        create_task(self._report)  # An exception in the checker ends the run at once.
 
         def accept_connection(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-            connection = ShardConnection(self._plan.scenario, reader, writer)
+            connection = ShardConnection(self._plan.scenario, reader, writer, self.scheduler)
             create_task(connection.send_heartbeats())
             create_task(self._serve_connection(connection))
 
@@ -90,12 +102,16 @@ class Controller:
             raise InputError(f"shards {missing} did not connect within {JOIN_TIMEOUT_S} s") from None
         for event in self._plan.scenario.events:
             if get_node_name(event) is None:
-                self.scheduler.call_at(event.at_s, self.monitor.apply_event, event)
+                self.scheduler.call_at(event.at_s, self._monitor.apply_event, event)
         gc.freeze()  # A collection that scans the medium would delay frames.
-        self.monitor.recorder.start_real_time(time.time())
+        self._monitor.recorder.start_real_time(time.time())
         self.scheduler.start_clock()
         for shard in self._shards.values():
             shard.connection.send_message(ShardMessageType.START)
+            shard.connection.send_message(ShardMessageType.STARTED)
+
+    def report_progress(self) -> None:
+        self._worker.send_call("report_progress")
 
     async def finish_run(self) -> dict[str, Any]:
         """Wait for the shards' databases and return the report."""
@@ -103,9 +119,11 @@ class Controller:
         for shard in shards:
             await shard.disconnected.wait()
         metrics = [shard.metrics for shard in shards if shard.metrics]
-        total = merge_metrics(metrics, self.scheduler.lag_max_s)
-        report = self.monitor.finish_run() | total.format_report_fields()
-        report["groups"]["surviving_shards"] = self._summarize_surviving_shards()
+        late_shares = [self.scheduler.late_share, *(s.connection.late_share for s in shards if s.metrics)]
+        total = merge_metrics(metrics, self.scheduler.lag_max_s, late_shares)
+        self._worker.send_last_call("finish_run", {name for s in shards if s.metrics for name in s.names})
+        report: dict[str, Any] = await self._report | total.format_report_fields()
+        report["frames"] = count_frames(self._monitor.medium)
         report["shards"] = [
             {
                 "shard": shard.index,
@@ -116,17 +134,6 @@ class Controller:
             for shard in shards
         ]
         return report
-
-    def _summarize_surviving_shards(self) -> dict[str, Any]:
-        scenario = self._plan.scenario
-        names = {name for shard in self._shards.values() if shard.metrics for name in shard.names}
-        records = [
-            record
-            for record in self.monitor.recorder.messages.records.values()
-            if {record.event.sender, record.event.recipient} <= names and not record.event.is_callout
-        ]
-        summary = summarize_group([record for record in records if scenario.is_measured(record.event.at_s)])
-        return summary | {"timeline": create_timeline(scenario, records, self.scheduler.now_s)}
 
     async def _serve_connection(self, connection: ShardConnection) -> None:
         with closing(connection):
@@ -156,7 +163,7 @@ class Controller:
         shard.disconnected.set()
 
     def _handle_message(self, shard: _JoinedShard, message: list[Any]) -> None:
-        recorder, modems = self.monitor.recorder, self.monitor.medium.modems
+        recorder, modems = self._monitor.recorder, self._monitor.medium.modems
         match message:
             case [ShardMessageType.UPLINK_PACKET, *arguments]:
                 recorder.boundary.record_uplink_packet(*arguments)
@@ -173,9 +180,7 @@ class Controller:
             case [ShardMessageType.POWER_OFF, name]:
                 modems[name].power_off()
             case [ShardMessageType.DATABASE, name, data]:
-                with closing(open_database(":memory:")) as database:
-                    database.deserialize(zlib.decompress(data))
-                    recorder.audit_store(name, MessageStore(database))
+                self._worker.send_call("audit_database", name, data)
             case [ShardMessageType.FINISH, *fields]:
                 shard.metrics = ProcessMetrics(*fields)
                 shard.connection.close()
@@ -188,14 +193,7 @@ class Controller:
         _logger.warning("shard %d was lost at %.0f s", shard.index, shard.lost_at_s)
         if all(other.lost_at_s is not None for other in self._shards.values()):
             raise InputError("every shard was lost")
-        recorder, names = self.monitor.recorder, set(shard.names)
         for name in shard.names:
-            if modem := self.monitor.medium.modems.get(name):
+            if modem := self._monitor.medium.modems.get(name):
                 modem.power_off()
-            recorder.record_fault(name, "crash", is_active=True)
-        reported_indexes = {record.event.index for record in recorder.messages.records.values()}
-        reported_indexes.update(event.index for event in recorder.skipped_events)
-        for event in self._plan.scenario.events:
-            is_pending = event.index not in reported_indexes
-            if isinstance(event, SendEvent | CalloutEvent) and event.sender in names and is_pending:
-                self.scheduler.call_at(event.at_s, recorder.record_skip, event, "sender's machine is lost")
+        self._worker.send_call("record_lost_nodes", shard.names)

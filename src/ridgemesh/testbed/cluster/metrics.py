@@ -3,10 +3,13 @@
 from collections.abc import Sequence
 from typing import Any, NamedTuple
 
+LATE_SHARE_MAX = 0.01  # More could move the share of messages on time across its target of 99%.
+
 
 class ProcessMetrics(NamedTuple):
     process_count: int
     scheduler_lag_max_s: float
+    testbed_late_share: float
     peak_pss_bytes_by_node: dict[str, int]
     socket_dropped_packets_by_node: dict[str, int]
     socket_dropped_load_bytes: int
@@ -14,15 +17,20 @@ class ProcessMetrics(NamedTuple):
     def format_report_fields(self) -> dict[str, Any]:
         return self._asdict() | {
             "scheduler_lag_max_s": round(self.scheduler_lag_max_s, 3),
+            "testbed_late_share": round(self.testbed_late_share, 4),
+            "is_timing_valid": self.testbed_late_share <= LATE_SHARE_MAX,
             "peak_pss_bytes": max(self.peak_pss_bytes_by_node.values(), default=None),
         }
 
 
-def merge_metrics(shards: Sequence[ProcessMetrics], scheduler_lag_max_s: float) -> ProcessMetrics:
-    """Return the totals of `shards`, with the controller's `scheduler_lag_max_s`."""
+def merge_metrics(
+    shards: Sequence[ProcessMetrics], scheduler_lag_max_s: float, late_shares: Sequence[float]
+) -> ProcessMetrics:
+    """Return the totals of `shards`, with the controller's `scheduler_lag_max_s` and `late_shares`."""
     return ProcessMetrics(
         sum(shard.process_count for shard in shards),
         scheduler_lag_max_s,
+        max([*late_shares, *(shard.testbed_late_share for shard in shards)]),
         dict(item for shard in shards for item in shard.peak_pss_bytes_by_node.items()),
         dict(item for shard in shards for item in shard.socket_dropped_packets_by_node.items()),
         sum(shard.socket_dropped_load_bytes for shard in shards),

@@ -83,7 +83,7 @@ class ProcessDriver:
     ) -> None:
         self.scenario = scenario
         self.district = create_district(scenario)
-        self.scheduler = RealTimeScheduler(scenario.end_s)
+        self.scheduler = RealTimeScheduler(scenario.end_s, scenario.warmup_s)
         self.hub_factories: list[HubFactory] = [
             partial(ExternalHub, address, self.scheduler) for address in hub_addresses
         ]
@@ -142,6 +142,7 @@ class ProcessDriver:
         return ProcessMetrics(
             len(self._distinct_processes),
             self.scheduler.lag_max_s,
+            self.scheduler.late_share,
             pss_bytes,
             dict(sum((backbone.dropped_packet_counts for backbone in backbones), Counter[str]())),
             sum(backbone.dropped_load_bytes for backbone in backbones),

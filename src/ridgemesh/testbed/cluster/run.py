@@ -84,9 +84,9 @@ async def run_controller(
     """Run shard 0 of `plan` and return the report."""
     with ExitStack() as resources:
         async with open_background_tasks() as create_task:
-            controller = Controller(plan, trace_file, is_plain_tnc)
+            controller = Controller(plan, trace_file, is_plain_tnc, report_progress)
             await controller.start_run(resources, create_task)
-            await _wait_for_end(controller.scheduler, partial(report_progress, controller.monitor))
+            await _wait_for_end(controller.scheduler, controller.report_progress)
             return await controller.finish_run()
 
 

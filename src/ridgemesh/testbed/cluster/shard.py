@@ -5,7 +5,7 @@ import gc
 import sqlite3
 import zlib
 from collections.abc import Callable, Sequence
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from typing import Protocol, cast
 
 from ridgemesh.backbone.packet import BackbonePacket
@@ -15,6 +15,7 @@ from ridgemesh.testbed.cluster.connect import connect_with_retries
 from ridgemesh.testbed.cluster.process_driver import ProcessDriver
 from ridgemesh.testbed.cluster.processes import ForkClient
 from ridgemesh.testbed.cluster.shard_protocol import (
+    HEARTBEAT_INTERVAL_S,
     JOIN_TIMEOUT_S,
     ShardConnection,
     ShardMessageType,
@@ -25,6 +26,8 @@ from ridgemesh.testbed.recorder import Recorder
 from ridgemesh.testbed.replayer import EventReplayer
 from ridgemesh.testbed.sim.backbone_network import BackboneNetwork
 from ridgemesh.testbed.sim.medium import DEFAULT_PERSISTENCE, DEFAULT_SLOT_S, ModemHost
+
+START_TIMEOUT_S = 300
 
 
 class _MessageSender(Protocol):
@@ -120,13 +123,26 @@ class Shard(ProcessDriver):
         await super().prepare_nodes(resources)
         digest = self._plan.digest
         streams = await connect_with_retries("shard 0", self._plan.controller_address, JOIN_TIMEOUT_S)
-        self._connection = ShardConnection(self.scenario, *streams)
+        self._connection = ShardConnection(self.scenario, *streams, self.scheduler)
         resources.callback(self._connection.close)
         gc.freeze()  # A collection that scans the scenario would delay frames.
         self._send_to_controller(ShardMessageType.JOIN, self._index, digest)
         self._create_task(self._connection.send_heartbeats())
         self._create_task(self._receive_messages())
         await self._started.wait()
+
+    def start_nodes(self) -> None:
+        super().start_nodes()
+        self._create_task(self._report_start())
+
+    async def _report_start(self) -> None:
+        """Hundreds of booting nodes can stall this process for longer than the heartbeats allow."""
+        with suppress(TimeoutError):  # The scenario may have stopped a node.
+            async with asyncio.timeout(START_TIMEOUT_S):
+                for client in self.clients.values():
+                    while not client.is_running():
+                        await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+        self._send_to_controller(ShardMessageType.STARTED)
 
     async def finish_shard(self) -> None:
         """Stop the nodes, and return when the controller has their databases."""

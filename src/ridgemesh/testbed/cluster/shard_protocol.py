@@ -17,10 +17,11 @@ import msgpack
 
 from ridgemesh.backbone.packet import BackbonePacket, parse_packet
 from ridgemesh.node.config import TcpAddress
+from ridgemesh.testbed.cluster.scheduler import LAG_TOLERANCE_S, RealTimeScheduler
 from ridgemesh.testbed.scenario.model import Event, Scenario
 
 HEARTBEAT_INTERVAL_S = 1
-SILENCE_TIMEOUT_S = 15
+MISSED_HEARTBEAT_COUNT_MAX = 15
 JOIN_TIMEOUT_S = 600
 
 _READ_SIZE_BYTES = 2**16
@@ -28,7 +29,9 @@ _EVENT_CODE, _PACKET_CODE = range(2)
 
 
 class ShardMessageType(IntEnum):
-    HEARTBEAT = auto()
+    HEARTBEAT = auto()  # the sender's clock
+    HEARTBEAT_ECHO = auto()  # that clock
+    STARTED = auto()  # The sender's nodes are running, so its silence now means that it is lost.
     # To the controller:
     JOIN = auto()  # shard index, `ShardPlan.digest`
     POWER_ON = auto()  # node name
@@ -74,13 +77,27 @@ class ShardConnection:
     """Either end of a connection. Messages of one event loop turn share a write."""
 
     def __init__(
-        self, scenario: Scenario, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+        self,
+        scenario: Scenario,
+        reader: asyncio.StreamReader,
+        writer: asyncio.StreamWriter,
+        scheduler: RealTimeScheduler,
     ) -> None:
         self._events = {event.index: event for event in scenario.events}
         self._reader = reader
         self._writer = writer
         self._packer = msgpack.Packer(default=_encode_object, strict_types=True)
         self._unsent_messages: list[bytes] = []
+        self._scheduler = scheduler
+        self._loop = asyncio.get_running_loop()
+        self._missed_count = 0
+        self._missed_count_max = JOIN_TIMEOUT_S // HEARTBEAT_INTERVAL_S
+        self._echo_count = self._late_echo_count = 0
+
+    @property
+    def late_share(self) -> float:
+        """The share of heartbeats after the warm-up whose round trip exceeded the tolerance of both ways."""
+        return self._late_echo_count / max(1, self._echo_count)
 
     def send_message(self, message_type: ShardMessageType, *arguments: object) -> None:
         if not self._unsent_messages:
@@ -88,25 +105,38 @@ class ShardConnection:
         self._unsent_messages.append(self._packer.pack([message_type.value, *arguments]))
 
     async def receive_messages(self) -> AsyncIterator[list[Any]]:
-        """Yield messages until the connection ends, is silent for `SILENCE_TIMEOUT_S`, or is no msgpack."""
+        """Yield messages until the connection ends, is silent for too many heartbeats, or is no msgpack."""
         unpacker = msgpack.Unpacker(ext_hook=self._decode_object)
         try:
-            while True:
-                async with asyncio.timeout(SILENCE_TIMEOUT_S):
-                    data = await self._reader.read(_READ_SIZE_BYTES)
-                if not data:
-                    return
+            while data := await self._reader.read(_READ_SIZE_BYTES):
+                self._missed_count = 0
                 unpacker.feed(data)
                 for message in unpacker:
-                    if message != [ShardMessageType.HEARTBEAT]:
-                        yield message
+                    match message:
+                        case [ShardMessageType.HEARTBEAT, sent_s]:
+                            self.send_message(ShardMessageType.HEARTBEAT_ECHO, sent_s)
+                        case [ShardMessageType.HEARTBEAT_ECHO, float(sent_s)]:
+                            self._record_round_trip(self._loop.time() - sent_s)
+                        case [ShardMessageType.STARTED]:
+                            self._missed_count_max = MISSED_HEARTBEAT_COUNT_MAX
+                        case _:
+                            yield message
         except (OSError, ValueError, msgpack.UnpackException):
             return
 
     async def send_heartbeats(self) -> None:
+        """Silence is counted in this end's own heartbeats, so that its own stall is not the peer's."""
         while not self._writer.is_closing():
-            self.send_message(ShardMessageType.HEARTBEAT)
+            self.send_message(ShardMessageType.HEARTBEAT, self._loop.time())
             await asyncio.sleep(HEARTBEAT_INTERVAL_S)
+            self._missed_count += 1
+            if self._missed_count > self._missed_count_max:
+                self._writer.transport.abort()
+
+    def _record_round_trip(self, round_trip_s: float) -> None:
+        if self._scheduler.is_measuring:
+            self._echo_count += 1
+            self._late_echo_count += round_trip_s > 2 * LAG_TOLERANCE_S
 
     def close(self) -> None:
         self._flush_messages()

@@ -185,6 +185,10 @@ def create_timeline(
     return timeline
 
 
+def count_frames(medium: Medium) -> dict[str, int]:
+    return dict(sum((Counter(modem.counters) for modem in medium.modems.values()), Counter[str]()))
+
+
 def create_report(scenario: Scenario, recorder: Recorder, medium: Medium, now_s: float) -> dict[str, Any]:
     all_records = [record for record in recorder.messages.records.values() if not record.event.is_callout]
     records = [record for record in all_records if scenario.is_measured(record.event.at_s)]
@@ -215,7 +219,7 @@ def create_report(scenario: Scenario, recorder: Recorder, medium: Medium, now_s:
         "airtime_s": {name: round(airtime_s, 3) for name, airtime_s in recorder.class_airtimes_s.items()},
         "max_duty_cycle": round(busiest_airtime_s / measured_s, 5) if measured_s > 0 else 0,
         "roles": summarize_roles(scenario.roles, recorder.node_airtimes_s, measured_s, scenario.batteries),
-        "frames": dict(sum((Counter(modem.counters) for modem in medium.modems.values()), Counter[str]())),
+        "frames": count_frames(medium),
         "peak_state_bytes": recorder.state.peak_used_bytes,
         "allocated_state_bytes": recorder.state.peak_allocated_bytes,
         "peak_heap_bytes": recorder.state.peak_heap_bytes,
