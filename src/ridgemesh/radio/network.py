@@ -18,6 +18,11 @@ from ridgemesh.core.radio_packet import (
     is_for_outsider,
 )
 from ridgemesh.crypto.roster import Role, Roster
+from ridgemesh.radio.access.cells.congestion import CellCongestionControl
+from ridgemesh.radio.access.cells.handheld import HandheldCellAccess
+from ridgemesh.radio.access.cells.plan import RelayPlan
+from ridgemesh.radio.access.cells.relay import RelayCellAccess
+from ridgemesh.radio.access.cells.switch import supports_cells
 from ridgemesh.radio.access.congestion import CongestionControl
 from ridgemesh.radio.access.contention import ContentionAccess
 from ridgemesh.radio.access.interface import ChannelAccess, RadioParts
@@ -45,6 +50,13 @@ from ridgemesh.radio.wire.routing_items import parse_relay_report
 MTU_BYTES_MIN = 96  # The longest roster update.
 
 _CONTENTION_ATTEMPT_COUNT = 4
+
+
+def _create_access(parts: RadioParts, congestion: CongestionControl, now_s: float) -> ChannelAccess:
+    if not isinstance(congestion, CellCongestionControl):
+        return ContentionAccess(parts, congestion, now_s)
+    access_type = HandheldCellAccess if parts.context.role is Role.HANDHELD else RelayCellAccess
+    return access_type(parts, congestion, now_s)
 
 
 class RadioNetwork:
@@ -91,13 +103,14 @@ class RadioNetwork:
         router = self._router = (
             HandheldRouter(context, now_s) if self._is_handheld else RelayRouter(context, now_s)
         )
-        congestion = self._congestion = CongestionControl(context, router, now_s)
+        congestion_type = CellCongestionControl if supports_cells(parameters) else CongestionControl
+        congestion = self._congestion = congestion_type(context, router, now_s)
         link = self._link = LinkLayer(context, router, congestion, queue_region)
         self._peers = PeerGateways(context, self._get_relay_router(), peers, now_s) if peers else None
         self._forwarder = Forwarder(context, router, link, self._peers, self._deliver_packet)
         self._transceiver = Transceiver(context, router, link, authenticator, updates, now_s)
         parts = RadioParts(context, modem, router, link, self._forwarder, self._transceiver)
-        self._access: ChannelAccess = ContentionAccess(parts, congestion, now_s)
+        self._access = _create_access(parts, congestion, now_s)
         self._parent = 0
         self._addressed_s = -math.inf
         self._uplink_emergency_s = -math.inf  # When a gateway last took an emergency for command.
@@ -112,6 +125,17 @@ class RadioNetwork:
             for entry in self._link.queue.list_entries()
             if 0 < entry.source <= len(roster) and roster.get_role(entry.source) is None
         )
+
+    def install_plan(self, plan: RelayPlan, now_s: float) -> None:
+        """Have this relay follow `plan` from its `effective_s` on. Until then, it keeps its access mode."""
+        if not isinstance(self._access, RelayCellAccess):
+            raise InputError(f"only a relay that can use cells takes a plan, but {self._context.parameters=}")
+        self._access.install_plan(plan, now_s)
+
+    @property
+    def plan(self) -> RelayPlan | None:
+        """The plan that was installed last."""
+        return self._access.plan if isinstance(self._access, RelayCellAccess) else None
 
     def get_retry_timeout_s(self, destination: int) -> float:
         """Return how long a sender should leave a lost packet to the network's own repair."""

@@ -24,7 +24,7 @@ from ridgemesh.radio.wire.frame import (
     get_frame_id,
     parse_frame,
 )
-from ridgemesh.radio.wire.routing_items import encode_beacon, encode_solicitation
+from ridgemesh.radio.wire.routing_items import Beacon, encode_beacon, encode_solicitation
 
 _RESERVED_BYTES = 4  # A next hop, and padding.
 _CONFIRMATION_LIFETIME_S = 20.0  # By then another handheld has usually confirmed a later frame.
@@ -116,11 +116,10 @@ class Transceiver:
             if now_s >= max(router.peer_time.due_s, router.budget.ready_s):
                 frame = frame._replace(beacon=router.peer_time.take_beacon(router.parent, now_s))
         else:
-            is_due = now_s >= max(min(router.beacons.early_s, router.beacons.due_s), router.budget.ready_s)
             frame = frame._replace(
                 advertisement=router.create_advertisement(congestion_level, now_s),
                 sequence=self.sent_count % SEQUENCE_MODULUS,
-                beacon=router.create_beacon(now_s) if is_due else None,
+                beacon=self.create_due_beacon(now_s),
             )
         frame = self._trim_frame(frame, limit_bytes, now_s)
         free_bytes = limit_bytes - len(encode_frame(frame)) - _RESERVED_BYTES - TAG_BYTES
@@ -129,16 +128,26 @@ class Transceiver:
             hops=list(map(link.queue.read_hop, entries)),
             is_retry=any(entry.attempt_count for entry in entries),
         )
-        data = self._seal_frame(frame, now_s)
+        data = self.seal_frame(frame, now_s)
         link.record_transmission(entries, get_frame_id(data), now_s)
-        if isinstance(router, RelayRouter):
-            router.beacons.record_frame(frame.beacon is not None, now_s)
-        if frame.beacon:
-            router.budget.charge_item(FRAME_OVERHEAD_BYTES + len(encode_beacon(frame.beacon)), now_s)
+        self.record_beacon(frame.beacon, now_s)
         if self._updates and frame.is_for_nearby:
             self._updates.schedule_advertisement(now_s)
-        self.sent_count += 1
         return data, frame
+
+    def create_due_beacon(self, now_s: float) -> Beacon | None:
+        """Return the beacon that a relay's next frame should have, if any."""
+        router = self._router
+        assert isinstance(router, RelayRouter)
+        is_due = now_s >= max(min(router.beacons.early_s, router.beacons.due_s), router.budget.ready_s)
+        return router.create_beacon(now_s) if is_due else None
+
+    def record_beacon(self, beacon: Beacon | None, now_s: float) -> None:
+        """Note that a frame for all neighbors in range has been sent, with `beacon` or without one."""
+        if isinstance(self._router, RelayRouter):
+            self._router.beacons.record_frame(beacon is not None, now_s)
+        if beacon:
+            self._router.budget.charge_item(FRAME_OVERHEAD_BYTES + len(encode_beacon(beacon)), now_s)
 
     def _trim_frame(self, frame: Frame, limit_bytes: int, now_s: float) -> Frame:
         """Fit `frame` to a small MTU or airtime credit. Feedback and the beacon yield to a starved packet."""
@@ -159,7 +168,7 @@ class Transceiver:
         self._confirmation_expiry_s = -math.inf
         return acks
 
-    def _seal_frame(self, frame: Frame, now_s: float) -> bytes:
+    def seal_frame(self, frame: Frame, now_s: float) -> bytes:
         """A handheld's frames have no sequence number, so a retry that would look like a replay is padded.
 
         So is a frame whose id a queued packet has, because its acknowledgement would remove that packet too.
@@ -176,6 +185,7 @@ class Transceiver:
             if authenticator.record_own_frame(data, now_s) and not self._link.is_frame_id_in_use(
                 get_frame_id(data), frame.hops
             ):
+                self.sent_count += 1
                 return data
             frame = frame._replace(indications=frame.indications[:-1] + self._context.random.randbytes(1))
 

@@ -14,7 +14,7 @@ long, sends its message again, and the relay answers that duplicate with the pro
 """
 
 import math
-from collections.abc import Collection, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Sequence
 from typing import Protocol
 
 from ridgemesh.backbone.packet import Context
@@ -283,6 +283,35 @@ class LinkLayer:
             )
         self.update_timers(now_s)
 
+    def record_attempts(
+        self,
+        entries: Collection[QueueEntry],
+        frame_id: bytes,
+        get_due_s: Callable[[QueueEntry], float],
+        now_s: float,
+    ) -> None:
+        """Record a frame that leaves at a known time. Each entry fails at `get_due_s`, unless settled."""
+        for entry in entries:
+            self.retransmission_count += entry.attempt_count > 0
+            state, due_s = EntryState.SENT, get_due_s(entry)
+            if not needs_ack(entry):
+                state, due_s = EntryState.RETAINED, due_s + _RETENTION_S * self._context.time_scale
+            attempt_count = min(entry.attempt_count + 1, _ATTEMPT_COUNT_MAX)
+            entry = entry._replace(
+                state=state, due_s=due_s, sent_stamp=create_stamp(now_s), frame_ids=frame_id
+            )
+            self.queue.store_entry(entry._replace(attempt_count=attempt_count))
+        if entries:
+            self.update_timers(now_s)
+
+    def settle_entries(
+        self, taken_entries: list[QueueEntry], lost_entries: list[QueueEntry], neighbor: int, now_s: float
+    ) -> None:
+        """Apply the report that `neighbor` has accepted `taken_entries`, and lacks `lost_entries`."""
+        if taken_entries or lost_entries:
+            finished_entries = self._accept_entries(taken_entries, neighbor, now_s)
+            self.remove_entries(finished_entries + self._fail_entries(lost_entries, True, now_s), now_s)
+
     def _get_recent_frame_ids(self, entry: QueueEntry, now_s: float) -> bytes:
         """An id has 16 bits, so during a long backoff, the acknowledgement of another frame could match."""
         stamps = entry.queued_stamp, entry.sent_stamp if entry.attempt_count else entry.queued_stamp
@@ -429,6 +458,17 @@ class LinkLayer:
         for entry in entries[-_RESENT_PROOF_COUNT:]:
             self._release_entry(entry, now_s)
             self.update_timers(now_s)
+
+    def repeat_proofs(self, handheld: int, age_s: float, now_s: float) -> None:
+        """Send again the retained proofs for `handheld` that were last sent in the past `age_s`."""
+        for entry in self.list_entries(EntryState.RETAINED):
+            if (
+                compute_age_s(entry.sent_stamp, now_s) <= age_s
+                and entry.attempt_count < _LAST_HOP_ATTEMPT_COUNT_MAX
+                and handheld in list_recipients(self.queue.read_packet(entry))
+            ):
+                self._release_entry(entry, now_s)
+                self.update_timers(now_s)
 
     def redirect_packets(self, handheld: int, relay: int, now_s: float) -> None:
         """Send the downward packets for `handheld` alone toward `relay`, where it has just been heard."""

@@ -1,5 +1,6 @@
 """Conversion between frame bytes and their fields. docs/internals/radio-protocol.md gives the layout."""
 
+import struct
 from collections import Counter
 from collections.abc import Sequence
 from enum import IntEnum
@@ -9,6 +10,20 @@ from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.core.radio_packet import NEARBY_ADDRESS, UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.core.result_cache import cache_in_simulation
 from ridgemesh.radio.wire.addresses import ADDRESS_MASK, encode_compact_address, parse_compact_address
+from ridgemesh.radio.wire.cell_headers import (
+    GRANT_BYTES,
+    CellHeader,
+    HeaderType,
+    PollHeader,
+    RelayHeader,
+    ResponseHeader,
+    SlotHeader,
+    create_slot_id,
+    encode_relay_header,
+    encode_slot_header,
+    parse_relay_header,
+    parse_slot_header,
+)
 from ridgemesh.radio.wire.routing_items import (
     ADVERTISEMENT_BYTES,
     Advertisement,
@@ -24,6 +39,7 @@ from ridgemesh.radio.wire.routing_items import (
 TAG_BYTES = 4
 FRAME_OVERHEAD_BYTES = 9  # The header and tag of a relay's frame, with one-byte addresses.
 SEQUENCE_MODULUS = 8
+UNKNOWN_SEQUENCE = -1  # Of a sender whose frames reach each neighbor only at some times.
 ATTEMPT_ID_COUNT = 4
 ACK_BYTES = 2
 CONFIRMATION_REQUEST = bytes(
@@ -40,6 +56,8 @@ _LENGTHS_FLAG = 0x20  # Each packet has a length. Otherwise the only packet ends
 _RETRY_FLAG = 0x40  # In a handheld's frame.
 _TO_CELL, _UPWARD, _DOWNWARD = 0x00, 0x08, 0x10  # In a relay's frame.
 _DIRECTION_MASK = 0x18
+_SCHEDULED_FRAME = _RELAY_FRAME | _DIRECTION_MASK  # Any frame of scheduled cells, with its `HeaderType`.
+_HEADER_TYPE_MASK = 0x07
 # The first byte of an item.
 _FEEDBACK_ITEM = 0xC0  # With counts of acknowledgements and indications. If both are 0, a beacon follows.
 _FEEDBACK_COUNT_MAX = 7
@@ -94,6 +112,7 @@ class Frame(NamedTuple):
     solicitation: Solicitation | None = None
     update: bytes | None = None
     frame_id: bytes = b""
+    header: RelayHeader | SlotHeader | None = None  # Only in scheduled cells.
 
     @property
     def is_for_nearby(self) -> bool:
@@ -111,6 +130,11 @@ def is_update_frame(data: bytes) -> bool:
     return data[0] & (_HANDHELD_FRAME | _RELAY_FRAME | StandaloneType.UPDATE) == StandaloneType.UPDATE
 
 
+def is_scheduled_frame(data: bytes) -> bool:
+    """Return whether `data` starts like a frame of scheduled cells."""
+    return bool(data) and data[0] & (_HANDHELD_FRAME | _SCHEDULED_FRAME) == _SCHEDULED_FRAME
+
+
 def encode_standalone_frame(frame_type: StandaloneType, sender: int, body: bytes) -> bytes:
     """Return the frame without its tag."""
     return (frame_type << 8 | sender).to_bytes(2) + body
@@ -121,7 +145,10 @@ def encode_frame(frame: Frame) -> bytes:
     hops = frame.hops
     flags = _LENGTHS_FLAG * (len(hops) > 1)
     next_hop = encode_compact_address(hops[0].next_hop if hops else 0)
-    if frame.advertisement is None:
+    if frame.header is not None:
+        header_type, fields = _encode_scheduled_header(frame, frame.header)
+        parts = [(_SCHEDULED_FRAME | flags | header_type).to_bytes(), fields]
+    elif frame.advertisement is None:
         flags |= _HANDHELD_FRAME | _RETRY_FLAG * frame.is_retry
         parts = [(flags << 8 | frame.sender).to_bytes(2), next_hop]
     else:
@@ -144,6 +171,21 @@ def encode_frame(frame: Frame) -> bytes:
         parts += (_FEEDBACK_ITEM | len(acks) << 3 | len(indications)).to_bytes(), *acks, indications
     parts += (encode_hop(hop, frame.sender, frame.advertisement is None, len(hops) > 1) for hop in hops)
     return b"".join(parts)
+
+
+def measure_feedback_bytes(ack_count: int, indication_count: int) -> int:
+    item_count = -(-max(ack_count, indication_count) // _FEEDBACK_COUNT_MAX)
+    return item_count + ACK_BYTES * ack_count + indication_count
+
+
+def _encode_scheduled_header(frame: Frame, header: RelayHeader | SlotHeader) -> tuple[int, bytes]:
+    if isinstance(header, SlotHeader):
+        return encode_slot_header(frame.sender, header)
+    assert frame.advertisement is not None
+    header_type, fields = encode_relay_header(header)
+    return header_type, encode_compact_address(frame.sender) + encode_advertisement(
+        frame.advertisement
+    ) + fields
 
 
 def _get_implied_peer(next_hop: int, is_from_handheld: bool) -> int:
@@ -184,13 +226,15 @@ def parse_frame(data: bytes) -> Frame:
     """Parse a whole frame, tag included, without authenticating it."""
     try:
         return _parse_body(data[:-TAG_BYTES], get_frame_id(data))
-    except IndexError as error:
+    except (IndexError, struct.error) as error:
         raise MalformedPacketError(f"frame of {len(data)} bytes is truncated") from error
 
 
 def _parse_body(body: bytes, frame_id: bytes) -> Frame:
     flags, sender = body[0], (body[0] << 8 | body[1]) & ADDRESS_MASK
-    advertisement = beacon = None
+    advertisement = None
+    if is_scheduled_frame(body):
+        return _parse_scheduled_body(body, frame_id)
     if flags & _HANDHELD_FRAME:
         direction, (next_hop, offset) = _UPWARD, parse_compact_address(body, 2)
     elif flags & _RELAY_FRAME:
@@ -203,8 +247,35 @@ def _parse_body(body: bytes, frame_id: bytes) -> Frame:
         return Frame(sender, update=body[2:])
     else:
         return Frame(sender, solicitation=parse_solicitation(body[2:]))
+    is_retry = advertisement is None and bool(flags & _RETRY_FLAG)
+    sequence = flags % SEQUENCE_MODULUS if advertisement else 0
+    frame = Frame(sender, (), (), b"", is_retry, advertisement, sequence, frame_id=frame_id)
+    return _parse_items(frame, body, offset, next_hop, direction)
+
+
+def _parse_scheduled_body(body: bytes, frame_id: bytes) -> Frame:
+    header_type = body[0] & _HEADER_TYPE_MASK
+    if header_type >= HeaderType.SLOT:
+        sender, slot, offset = parse_slot_header(header_type, body)
+        frame = Frame(sender, is_retry=slot.is_retry, frame_id=create_slot_id(sender, slot), header=slot)
+        return _parse_items(frame, body, offset, slot.relay, _UPWARD)
+    sender, offset = parse_compact_address(body, 1)
+    advertisement = parse_advertisement(body[offset : offset + ADVERTISEMENT_BYTES])
+    header, offset = parse_relay_header(header_type, body, offset + ADVERTISEMENT_BYTES)
+    frame = Frame(
+        sender, advertisement=advertisement, sequence=UNKNOWN_SEQUENCE, frame_id=frame_id, header=header
+    )
+    if isinstance(header, PollHeader):
+        return _parse_items(frame, body, offset, header.child, _DOWNWARD)
+    if isinstance(header, ResponseHeader):
+        return _parse_items(frame, body, offset, header.parent, _UPWARD)
+    return _parse_items(frame, body, offset, 0, _TO_CELL)
+
+
+def _parse_items(frame: Frame, body: bytes, offset: int, next_hop: int, direction: int) -> Frame:
+    """Return `frame` with the items from `offset` on."""
     acks: list[bytes] = []
-    indications, hops = b"", []
+    indications, hops, beacon = b"", [], None
     while offset < len(body):
         if (item := body[offset]) == _FEEDBACK_ITEM:
             start, offset = offset + 2, offset + 2 + body[offset + 1]
@@ -215,22 +286,19 @@ def _parse_body(body: bytes, frame_id: bytes) -> Frame:
             offset = start + (item & _FEEDBACK_COUNT_MAX)
             indications += body[start:offset]
         else:
-            hop, offset = _parse_hop(body, offset, sender, next_hop, direction)
+            hop, offset = _parse_hop(body, offset, frame, next_hop, direction)
             hops.append(hop)
     if offset != len(body):
         raise MalformedPacketError(f"last item ends at byte {offset}, but the tag starts at byte {len(body)}")
-    is_retry = advertisement is None and bool(flags & _RETRY_FLAG)
-    sequence = flags % SEQUENCE_MODULUS if advertisement else 0
-    return Frame(
-        sender, hops, acks, indications, is_retry, advertisement, sequence, beacon, frame_id=frame_id
-    )
+    return frame._replace(hops=hops, acks=acks, indications=indications, beacon=beacon)
 
 
-def _parse_hop(body: bytes, offset: int, sender: int, next_hop: int, direction: int) -> tuple[Hop, int]:
+def _parse_hop(body: bytes, offset: int, frame: Frame, next_hop: int, direction: int) -> tuple[Hop, int]:
     """Return the hop at `offset`, and the offset after it."""
-    flags, is_from_handheld, is_upward = body[offset], body[0] & _HANDHELD_FRAME, direction == _UPWARD
+    sender, is_from_handheld = frame.sender, frame.advertisement is None
+    flags, is_upward = body[offset], direction == _UPWARD
     member, offset = (sender, offset + 1) if is_from_handheld else parse_compact_address(body, offset + 1)
-    peer = _get_implied_peer(next_hop, bool(is_from_handheld))
+    peer = _get_implied_peer(next_hop, is_from_handheld)
     if flags >> 4 in _CODES_WITH_PEER:
         peer, offset = parse_compact_address(body, offset)
     relay = next_hop if is_from_handheld or direction == _DOWNWARD else sender
@@ -263,6 +331,8 @@ def measure_frame(frame: bytes) -> dict[str, int]:
     parsed = parse_frame(frame)
     sizes = Counter(payload=0, proof=0)
     sizes["control"] = len(parsed.acks) * ACK_BYTES + len(parsed.indications)
+    if isinstance(parsed.header, CellHeader):
+        sizes["control"] += GRANT_BYTES * len(parsed.header.grants)
     if parsed.beacon:
         sizes["control"] += len(encode_beacon(parsed.beacon))
     elif parsed.solicitation or parsed.update is not None:

@@ -119,5 +119,5 @@ class GivenPlanInstaller:
     def install_share(self, name: str) -> None:
         host, share = self._hosts[name], self.shares.get(self._short_addresses.get(name, 0))
         if share and isinstance(host.node, RouterNode):
-            host.node.radio.install_plan(share, host.now_s)  # type: ignore[attr-defined]
+            host.node.radio.install_plan(share, host.now_s)
             host.schedule_timer()

@@ -1,0 +1,32 @@
+"""The link layer's timers at a node that can be in a cell."""
+
+from ridgemesh.core.radio_packet import Packet
+from ridgemesh.radio.access.congestion import CongestionControl
+from ridgemesh.radio.link.queue import QueueEntry
+
+_PROOF_TIMEOUT_S = 45.0
+_PROOF_TIMEOUT_PER_HOP_S = 15.0  # A packet waits up to one period on each hop.
+_EMERGENCY_PROOF_TIMEOUT_SHARE = 0.6
+_RETRY_TIMEOUT_S = 180.0
+
+
+class CellCongestionControl(CongestionControl):
+    """While `is_in_cell`, slots and polls decide when a packet leaves, so the link layer delays none."""
+
+    is_in_cell = False
+
+    @property
+    def retry_timeout_s(self) -> float:
+        return _RETRY_TIMEOUT_S if self.is_in_cell else super().retry_timeout_s
+
+    def draw_first_delay_s(self, packet: Packet, now_s: float) -> float:
+        return 0.0 if self.is_in_cell else super().draw_first_delay_s(packet, now_s)
+
+    def draw_backoff_s(self, entry: QueueEntry, now_s: float) -> float:
+        return 0.0 if self.is_in_cell else super().draw_backoff_s(entry, now_s)
+
+    def draw_proof_timeout_s(self, is_emergency: bool, now_s: float) -> float:
+        if not self.is_in_cell:
+            return super().draw_proof_timeout_s(is_emergency, now_s)
+        timeout_s = _PROOF_TIMEOUT_S + _PROOF_TIMEOUT_PER_HOP_S * (len(self._router.list_ancestors()) - 1)
+        return timeout_s * (_EMERGENCY_PROOF_TIMEOUT_SHARE if is_emergency else 1)

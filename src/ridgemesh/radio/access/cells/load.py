@@ -1,0 +1,69 @@
+"""What a relay measures of its own load, and the prices that follow from it."""
+
+import math
+
+from ridgemesh.radio.access.cells.plan import RelayPlan
+from ridgemesh.radio.planning.costs import PlannerSettings
+
+ACTIVITIES = (
+    "poll_payload",
+    "response_payload",
+    "link_headers",
+    "turnaround",
+    "poll_timeout",
+    "visit",
+    "cell_payload",
+    "cell_headers",
+    "granted_slots",
+    "access_slots",
+)
+
+_MEMORY_S = 400.0
+_CONGESTION_GAIN = 0.2
+_RETRY_SHARE_TARGET = 0.49
+_CONGESTION_DECAY_PER_S = 0.01
+_CONGESTION_LEVEL_MAX = 4.0
+
+
+class CellLoad:
+    """`activity_s` sums the time of each of `ACTIVITIES`. `parent_price` is that of the last poll."""
+
+    def __init__(self, settings: PlannerSettings) -> None:
+        self._settings = settings
+        self.activity_s = dict.fromkeys(ACTIVITIES, 0.0)
+        self.parent_price = self._path_cost = self._link_s = self._overhead_share = 0.0
+        self._work_share = self._work_updated_s = self._level = self._level_updated_s = 0.0
+
+    def apply_plan(self, plan: RelayPlan, cell_overhead_s: float, now_s: float) -> None:
+        self._work_share, self._work_updated_s = plan.utilization, now_s
+        self._overhead_share = cell_overhead_s / plan.period_s
+        self._path_cost, self._link_s = plan.path_cost, self._settings.link_message_s * bool(plan.parent)
+
+    @property
+    def utilization(self) -> float:
+        """The share of time that visits, polls and the cell's packets need."""
+        return self._work_share + self._overhead_share
+
+    @property
+    def cell_price(self) -> float:
+        return self._path_cost + self._compute_price(self._settings.cell_message_s)
+
+    @property
+    def link_price(self) -> float:
+        return self._compute_price(self._settings.link_message_s)
+
+    def _compute_price(self, entry_s: float) -> float:
+        """Return the price of a message that takes `entry_s` of this relay's time to arrive."""
+        return self.parent_price + self._settings.compute_price(self.utilization) * (entry_s + self._link_s)
+
+    def record_work(self, duration_s: float, now_s: float) -> None:
+        self._work_share *= math.exp((self._work_updated_s - now_s) / _MEMORY_S)
+        self._work_share, self._work_updated_s = self._work_share + duration_s / _MEMORY_S, now_s
+
+    def get_congestion_level(self, now_s: float) -> float:
+        return max(self._level - _CONGESTION_DECAY_PER_S * (now_s - self._level_updated_s), 0.0)
+
+    def record_access(self, is_retry: bool, now_s: float) -> None:
+        """A collision looks like an empty slot, so only the retries that arrive show congestion."""
+        level = self.get_congestion_level(now_s) + _CONGESTION_GAIN * (is_retry - _RETRY_SHARE_TARGET)
+        self._level, self._level_updated_s = min(max(level, 0.0), _CONGESTION_LEVEL_MAX), now_s

@@ -1,0 +1,146 @@
+"""A relay in cells: whether it visits its parent, serves its cell or polls a child next."""
+
+import math
+
+from ridgemesh.radio.access.cells.packets import fill_frame
+from ridgemesh.radio.access.cells.plan import RelayPlan
+from ridgemesh.radio.access.cells.polls import Poller
+from ridgemesh.radio.access.cells.station import Station
+from ridgemesh.radio.access.cells.timing import CELL_HEADER_BYTES
+from ridgemesh.radio.access.cells.visits import Visitor
+from ridgemesh.radio.access.cells.windows import WINDOW_MIN_S, CellServer
+from ridgemesh.radio.link.queue import QueueEntry
+from ridgemesh.radio.wire.cell_headers import CellHeader, PollHeader, ResponseHeader, SlotHeader
+from ridgemesh.radio.wire.frame import PACKET_OVERHEAD_BYTES_MAX, Frame, get_frame_id
+
+# After so many periods without a cell frame, or of a packet's or request's wait, the children wait instead.
+_STARVED_PERIOD_COUNT = 1.4
+_FORCED_WINDOW_S = 3.6
+_AVAILABLE_PERIOD_COUNT_MAX = 1.2  # Of one cell frame with its grants.
+# A relay without an appointment here uses contention on this frequency, and answers within these times.
+_GUEST_FRAME_BYTES = 140
+_GUEST_ANSWER_S = 1.5
+_GUEST_TIMEOUT_S = 20.0
+
+
+class RelaySchedule:
+    def __init__(self, station: Station) -> None:
+        self._station = station
+        self._poller, self._cell = Poller(station), CellServer(station)
+        self.visitor = Visitor(station)
+        self._frequency, self._period_s = 0, 0.0
+        self._idle_end_s = self._forced_s = -math.inf
+        self.cell_overhead_s = station.timing.get_airtime_s(CELL_HEADER_BYTES) + station.timing.latency_max_s
+
+    def apply_plan(self, plan: RelayPlan, origin_s: float, now_s: float) -> None:
+        """`origin_s` is the node's time at which the plan's first period started."""
+        self._frequency, self._period_s = plan.frequency, plan.period_s
+        self._idle_end_s = self._cell.sent_s = now_s
+        self.visitor.apply_plan(plan, origin_s, now_s)
+        self._poller.apply_plan(plan, now_s - origin_s)
+        tree, own_address = self._station.router.tree, self._station.context.own_address
+        for child in tree.list_children(own_address):
+            if not self._poller.has_child(child):
+                tree.remove_relay(child)
+        self._station.modem.change_frequency(plan.frequency, now_s)
+
+    def get_timer(self) -> float:
+        if self.visitor.is_visiting:
+            return self.visitor.timer_s
+        return self._poller.timer_s if self._poller.child else self._idle_end_s
+
+    def handle_frame_end(self, now_s: float) -> None:
+        self._poller.handle_frame_end(now_s)
+
+    def handle_timer(self, now_s: float) -> bytes | None:
+        """Call this only while the modem is free."""
+        visitor, poller = self.visitor, self._poller
+        if visitor.is_visiting:
+            data = visitor.handle_timer(now_s)
+            if not visitor.is_visiting:
+                self._station.modem.change_frequency(self._frequency, now_s)
+            return data
+        if poller.child:
+            return poller.handle_timer(visitor.origin_s, visitor.departure_s, now_s)
+        if now_s >= visitor.departure_s:
+            visitor.start_visit(now_s)
+            return None
+        return self._start_activity(now_s)
+
+    def _start_activity(self, now_s: float) -> bytes | None:
+        station, cell, departure_s = self._station, self._cell, self.visitor.departure_s
+        due_s, child = self._poller.find_next_child(self.visitor.origin_s)
+        cell.repeat_unconfirmed_proofs(now_s)
+        entries = station.link.list_sendable_entries(now_s)
+        cell_entries = [entry for entry in entries if not station.context.is_relay(entry.next_hop)]
+        starved_s, limit_s = _STARVED_PERIOD_COUNT * self._period_s, due_s
+        if due_s < now_s + _FORCED_WINDOW_S and (
+            now_s - cell.sent_s > starved_s
+            or (
+                now_s - self._forced_s > self._period_s
+                and (cell.measure_wait_s(cell_entries, now_s) > starved_s or cell.has_emergency(cell_entries))
+            )
+        ):
+            self._forced_s, limit_s = now_s, now_s + _FORCED_WINDOW_S
+        limit_s = min(limit_s, departure_s, now_s + _AVAILABLE_PERIOD_COUNT_MAX * self._period_s)
+        if limit_s - now_s >= self.cell_overhead_s + WINDOW_MIN_S:
+            if data := self._send_unscheduled_frame(entries, limit_s, now_s):
+                return data
+            data, has_beacon = cell.send_frame(
+                cell_entries, self._frequency, station.is_full(entries), starved_s, limit_s, now_s
+            )
+            if has_beacon:
+                self._poller.request_beacons()
+                self.visitor.needs_beacon = True
+            self._idle_end_s = cell.window_end_s
+            return data
+        if now_s >= due_s:
+            self._poller.start_exchange(child, now_s)
+        else:
+            self._idle_end_s = min(due_s, departure_s)
+        return None
+
+    def _send_unscheduled_frame(
+        self, entries: list[QueueEntry], limit_s: float, now_s: float
+    ) -> bytes | None:
+        """Send a roster update, or the packets for a relay that has no appointment, after a cell frame."""
+        station, timing = self._station, self._station.timing
+        frame_s = timing.get_airtime_s(_GUEST_FRAME_BYTES + PACKET_OVERHEAD_BYTES_MAX)
+        if self._idle_end_s != self._cell.window_end_s or now_s + frame_s > limit_s:
+            return None
+        data = station.transceiver.take_standalone_frame(now_s)
+        guests = [
+            entry.next_hop
+            for entry in entries
+            if not entry.is_upward
+            and station.context.is_relay(entry.next_hop)
+            and not self._poller.has_child(entry.next_hop)
+        ]
+        if guests and not data:
+            candidates = station.list_candidates([e for e in entries if e.next_hop == guests[0]], now_s)
+            selected, _ = fill_frame(candidates, _GUEST_FRAME_BYTES)
+            data = station.seal_frame(None, selected, None, now_s)
+            station.link.record_attempts(
+                [item.entry for item in selected],
+                get_frame_id(data),
+                lambda _: now_s + _GUEST_TIMEOUT_S,
+                now_s,
+            )
+        if data:
+            station.modem.send_frame(data, now_s, senses_carrier=True)
+            self._idle_end_s = min(now_s + timing.get_airtime_s(len(data)) + _GUEST_ANSWER_S, limit_s)
+        return data
+
+    def receive_frame(self, frame: Frame, frame_bytes: int, margin_db: float | None, now_s: float) -> None:
+        header, own_address = frame.header, self._station.context.own_address
+        if isinstance(header, SlotHeader):
+            if header.relay == own_address:
+                self._cell.receive_slot(frame, header, margin_db, now_s)
+        elif isinstance(header, ResponseHeader):
+            if header.parent == own_address:
+                self._poller.receive_response(frame, header, frame_bytes, now_s)
+        elif frame.sender == self.visitor.parent:
+            if isinstance(header, PollHeader) and header.child == own_address:
+                self.visitor.receive_poll(frame, header, frame_bytes, now_s)
+            elif isinstance(header, CellHeader):
+                self.visitor.receive_cell_frame(header, now_s)

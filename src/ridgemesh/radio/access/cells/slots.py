@@ -1,0 +1,223 @@
+"""A handheld in one cell: it follows the relay's windows, and sends in granted and random access slots."""
+
+import math
+from typing import NamedTuple
+
+from ridgemesh.core.radio_packet import NEARBY_ADDRESS, PacketKind
+from ridgemesh.radio.access.cells.modem import TunedModem
+from ridgemesh.radio.access.cells.packets import Candidate, create_candidate, fill_frame, measure_bytes
+from ridgemesh.radio.access.cells.selection import KnownCell
+from ridgemesh.radio.access.cells.timing import SLOT_HEADER_BYTES, OffsetFilter, SlotTiming
+from ridgemesh.radio.access.interface import RadioParts
+from ridgemesh.radio.link.feedback import INDICATION_COPY_COUNT, create_indication
+from ridgemesh.radio.link.queue import EntryState
+from ridgemesh.radio.wire.cell_headers import (
+    CELL_SEQUENCE_MODULUS,
+    REQUEST_BYTES_MAX,
+    SLOT_SEQUENCE_MODULUS,
+    TIMESTAMP_MODULUS,
+    TIMESTAMP_STEP_S,
+    CellHeader,
+    SlotHeader,
+    create_slot_id,
+)
+from ridgemesh.radio.wire.frame import Frame
+
+_BLOCK_COUNT = 12
+_BACKOFF_SLOT_COUNT = 3.0
+_BACKOFF_GROWTH = 1.41  # For each failure. Each congestion level doubles the backoff too.
+_FAILURE_COUNT_MAX = 8
+_GRANT_TIMEOUT_S = 30.0
+_ACK_TIMEOUT_S = 60.0  # The next cell frame nearly always settles a packet sooner.
+_LATENESS_MAX_S = 0.03  # A host that wakes later leaves its slot unused.
+_MISS_COUNT_MAX = 8
+_INQUIRY_AGE_MAX_S = 150
+_INDICATION_MASK = (1 << INDICATION_COPY_COUNT) - 1
+
+
+class _Window(NamedTuple):
+    """The random access slots of a cell frame."""
+
+    sequence: int
+    start_s: float
+    slot_s: float
+    slot_count: int
+    payload_bytes: int
+    congestion_level: float
+
+    @property
+    def end_s(self) -> float:
+        return self.start_s + self.slot_s * self.slot_count
+
+
+class _SentFrame(NamedTuple):
+    frame_id: bytes
+    received_s: float  # The latest time at which it reaches the relay's host.
+    header: SlotHeader
+
+
+class SlotClient:
+    """One exists for each attachment to a cell. A frame is due at `slot_s`."""
+
+    def __init__(
+        self, parts: RadioParts, modem: TunedModem, timing: SlotTiming, relay: int, cell: KnownCell
+    ) -> None:
+        self._context, self._link, self._transceiver = parts.context, parts.link, parts.transceiver
+        self._modem, self._timing = modem, timing
+        self.relay, self.cell = relay, cell
+        self._filter = OffsetFilter(
+            TIMESTAMP_MODULUS * TIMESTAMP_STEP_S, _BLOCK_COUNT, parts.context.parameters.jitter_s
+        )
+        self.window = _Window(0, -math.inf, 1.0, 0, 0, 0.0)
+        self.slot_s = math.inf
+        self._grant_bytes: int | None = None  # Of the slot at `slot_s`, unless that is for random access.
+        self._sent_frames: list[_SentFrame] = []  # Those that await feedback.
+        self._may_contend = False  # In the current window.
+        self._failure_count = 0
+        self._skip_count: int | None = None  # The slots that remain of a backoff.
+        self._grant_timeout_s = -math.inf
+        self._has_requested_emergency = False
+        self._miss_mask = 0  # Bit i is set if the cell frame `window.sequence - 1 - i` was missed.
+        self._received_s = self._missed_since_s = self._inquiry_since_s = math.inf
+
+    @property
+    def contention_due_s(self) -> float:
+        """When `select_slot` has work, which a new packet brings forward."""
+        if not self._may_contend:
+            return math.inf
+        due_s = -math.inf if self._inquiry_since_s < math.inf else self._link.due_s
+        due_s = max(due_s, self._grant_timeout_s)
+        return due_s if self._has_requested_emergency else min(due_s, self._link.emergency_due_s)
+
+    def receive_cell_frame(self, frame: Frame, header: CellHeader, frame_bytes: int, now_s: float) -> None:
+        """Call this after the frame's packets have been delivered."""
+        timing, own_address = self._timing, self._context.own_address
+        assert frame.advertisement is not None
+        written_s = timing.compute_write_time_s(frame_bytes, now_s)
+        written_s -= self._filter.add_sample(written_s - header.timestamp * TIMESTAMP_STEP_S, False)
+        self._count_misses(header.sequence, now_s)
+        start_s = written_s + timing.get_airtime_s(frame_bytes) + timing.turnaround_s
+        self.slot_s, self._grant_bytes = math.inf, None
+        for handheld, payload_bytes in header.grants:
+            if handheld == own_address:
+                self.slot_s, self._grant_bytes = start_s, payload_bytes
+            start_s += timing.compute_slot_s(payload_bytes)
+        self.window = _Window(
+            header.sequence,
+            start_s,
+            timing.compute_slot_s(header.slot_payload_bytes),
+            header.slot_count,
+            header.slot_payload_bytes,
+            frame.advertisement.congestion_level,
+        )
+        if self._sent_frames or (frame.acks and self._link.queue.used_bytes):
+            self._receive_feedback(frame, written_s, now_s)
+        if self._miss_mask and create_indication(own_address) in frame.indications:
+            self._miss_mask = 0
+            if self._link.list_entries(EntryState.ACCEPTED):
+                self._inquiry_since_s = min(self._inquiry_since_s, self._missed_since_s)
+        if self._inquiry_since_s < math.inf and not self._link.list_entries(EntryState.ACCEPTED):
+            self._inquiry_since_s = math.inf
+        self._may_contend = self._grant_bytes is None and not self._sent_frames
+
+    def _count_misses(self, sequence: int, now_s: float) -> None:
+        miss_count = (sequence - self.window.sequence - 1) % CELL_SEQUENCE_MODULUS
+        miss_count = min(miss_count, _MISS_COUNT_MAX) if self._received_s < math.inf else 0
+        self.cell.record_misses(miss_count, 1, now_s)
+        self._miss_mask = self._miss_mask << 1 + miss_count & _INDICATION_MASK
+        if miss_count and not self._miss_mask:
+            self._missed_since_s = self._received_s
+        self._miss_mask |= (1 << miss_count) - 1 & _INDICATION_MASK
+        self._received_s = now_s
+
+    def _receive_feedback(self, frame: Frame, written_s: float, now_s: float) -> None:
+        """A frame is lost if a cell frame that was written after its arrival lacks the acknowledgement."""
+        lost_ids, pending_frames = [], []
+        for sent in self._sent_frames:
+            if sent.frame_id in frame.acks or (sent.header.request_bytes and self._grant_bytes):
+                self._failure_count = 0
+                if sent.header.request_bytes:
+                    self._grant_timeout_s = now_s + _GRANT_TIMEOUT_S
+                    self._has_requested_emergency = sent.header.is_emergency
+                if sent.header.inquiry_age_s and sent.frame_id in frame.acks:
+                    self._inquiry_since_s = math.inf
+                lost_ids.append(sent.frame_id)
+            elif written_s > sent.received_s:
+                lost_ids.append(sent.frame_id)
+                self._failure_count += not sent.header.is_granted
+                self.cell.record_misses(self._failure_count > 1 or sent.header.is_granted, 0, now_s)
+            else:
+                pending_frames.append(sent)
+        self._sent_frames = pending_frames
+        entries = self._link.list_entries(EntryState.SENT)
+        self._link.settle_entries(
+            [entry for entry in entries if entry.frame_ids in frame.acks],
+            [entry for entry in entries if entry.frame_ids in lost_ids and entry.frame_ids not in frame.acks],
+            self.relay,
+            now_s,
+        )
+
+    def select_slot(self, earliest_s: float, now_s: float) -> None:
+        """Take a random access slot from `earliest_s` on, or count the window's slots against the backoff."""
+        window, self._may_contend = self.window, False
+        first_index = max(math.ceil((min(earliest_s, window.end_s) - window.start_s) / window.slot_s), 0)
+        if (slot_count := window.slot_count - first_index) <= 0:
+            return
+        if self._link.emergency_due_s <= now_s:
+            # The first attempt takes one of the next two slots, which other handhelds choose no more often.
+            self._skip_count = self._context.random.randrange(min(2 + self._failure_count, slot_count))
+        elif self._skip_count is None:
+            backoff_count = _BACKOFF_SLOT_COUNT * _BACKOFF_GROWTH ** min(
+                self._failure_count, _FAILURE_COUNT_MAX
+            )
+            backoff_count *= math.exp2(window.congestion_level)
+            self._skip_count = int(self._context.random.random() * max(slot_count, backoff_count))
+        if self._skip_count >= slot_count:
+            self._skip_count -= slot_count
+        else:
+            self.slot_s = window.start_s + (first_index + self._skip_count) * window.slot_s
+            self._skip_count = None
+
+    def _list_candidates(self, now_s: float) -> list[Candidate]:
+        """Every packet goes to the relay, which turns one for a teammate. Proofs precede messages."""
+        candidates = [
+            create_candidate(self._context, self._link, entry._replace(next_hop=self.relay), now_s)
+            for entry in self._link.list_sendable_entries(now_s)
+            if entry.destination != NEARBY_ADDRESS
+        ]
+        return sorted(
+            candidates, key=lambda item: (item.rank[0], item.entry.kind != PacketKind.PROOF, item.entry)
+        )
+
+    def send_frame(self, now_s: float) -> bytes | None:
+        """Send the packets that fit the slot at `slot_s`, and request a grant for the others."""
+        is_late, self.slot_s = now_s > self.slot_s + _LATENESS_MAX_S, math.inf
+        is_granted = self._grant_bytes is not None
+        limit_bytes = self.window.payload_bytes if self._grant_bytes is None else self._grant_bytes
+        inquiry_age_s = 0
+        if self._inquiry_since_s < math.inf:
+            inquiry_age_s = min(math.ceil(now_s - self._inquiry_since_s) + 1, _INQUIRY_AGE_MAX_S)
+        selected, omitted = fill_frame(self._list_candidates(now_s), limit_bytes - bool(inquiry_age_s))
+        if is_late or not (is_granted or selected or omitted or inquiry_age_s):
+            return None
+        request_bytes_max = min(REQUEST_BYTES_MAX, self._context.parameters.mtu_bytes - SLOT_HEADER_BYTES - 6)
+        header = SlotHeader(
+            self.relay,
+            self.window.sequence % SLOT_SEQUENCE_MODULUS,
+            is_granted,
+            is_retry=self._failure_count > 0,
+            request_bytes=min(measure_bytes(fill_frame(omitted, request_bytes_max)[0]), request_bytes_max),
+            is_emergency=any(item.entry.is_emergency for item in omitted),
+            inquiry_age_s=inquiry_age_s,
+        )
+        frame = Frame(self._context.own_address, [item.hop for item in selected], header=header)
+        data, frame_id = self._transceiver.seal_frame(frame, now_s), create_slot_id(frame.sender, header)
+        self._modem.send_frame(data, now_s)
+        self._link.record_attempts(
+            [item.entry for item in selected], frame_id, lambda _: now_s + _ACK_TIMEOUT_S, now_s
+        )
+        if selected or omitted or inquiry_age_s:
+            received_s = now_s + self._timing.get_airtime_s(len(data)) + self._timing.turnaround_s
+            self._sent_frames.append(_SentFrame(frame_id, received_s, header))
+        self._grant_timeout_s, self._has_requested_emergency = -math.inf, False
+        return data

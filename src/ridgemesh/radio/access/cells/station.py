@@ -1,0 +1,70 @@
+"""What a relay's three activities share: its cell, its polls, and its visits."""
+
+from collections.abc import Sequence
+
+from ridgemesh.radio.access.cells.load import CellLoad
+from ridgemesh.radio.access.cells.modem import TunedModem
+from ridgemesh.radio.access.cells.packets import Candidate, create_candidate
+from ridgemesh.radio.access.cells.timing import SlotTiming
+from ridgemesh.radio.access.interface import RadioParts
+from ridgemesh.radio.link.queue import EntryState, QueueEntry
+from ridgemesh.radio.planning.costs import PlannerSettings
+from ridgemesh.radio.routing.relay import RelayRouter
+from ridgemesh.radio.wire.cell_headers import RelayHeader
+from ridgemesh.radio.wire.frame import UNKNOWN_SEQUENCE, Frame
+from ridgemesh.radio.wire.routing_items import Beacon, encode_beacon
+
+# Payload that waits for the parent, or at a root for the way down. With more, new messages get no grants.
+_RELAY_BACKLOG_BYTES_MAX = 900
+_ROOT_BACKLOG_BYTES_MAX = 1500
+_BEACON_ITEM_BYTES = 2
+
+
+def measure_beacon_bytes(beacon: Beacon | None) -> int:
+    return _BEACON_ITEM_BYTES + len(encode_beacon(beacon)) if beacon else 0
+
+
+class Station:
+    def __init__(self, parts: RadioParts, modem: TunedModem, settings: PlannerSettings) -> None:
+        assert isinstance(parts.router, RelayRouter)
+        self.context, self.link, self.router = parts.context, parts.link, parts.router
+        self.forwarder, self.transceiver = parts.forwarder, parts.transceiver
+        self.modem = modem
+        self.timing = SlotTiming(parts.context.parameters)
+        self.load = CellLoad(settings)
+
+    def list_candidates(self, entries: list[QueueEntry], now_s: float) -> list[Candidate]:
+        return sorted(create_candidate(self.context, self.link, entry, now_s) for entry in entries)
+
+    def list_sent_entries(self, next_hop: int) -> list[QueueEntry]:
+        return [entry for entry in self.link.list_entries(EntryState.SENT) if entry.next_hop == next_hop]
+
+    def is_full(self, sendable_entries: list[QueueEntry]) -> bool:
+        is_root = not self.router.parent
+        backlog_bytes = sum(
+            entry.payload_bytes
+            for entry in sendable_entries
+            if entry.is_upward != is_root and not self.link.is_stalled(entry)
+        )
+        return backlog_bytes > (_ROOT_BACKLOG_BYTES_MAX if is_root else _RELAY_BACKLOG_BYTES_MAX)
+
+    def seal_frame(
+        self,
+        header: RelayHeader | None,
+        candidates: Sequence[Candidate],
+        beacon: Beacon | None,
+        now_s: float,
+        acks: Sequence[bytes] = (),
+        indications: bytes = b"",
+    ) -> bytes:
+        frame = Frame(
+            self.context.own_address,
+            [candidate.hop for candidate in candidates],
+            acks,
+            indications,
+            advertisement=self.router.create_advertisement(self.load.get_congestion_level(now_s), now_s),
+            sequence=UNKNOWN_SEQUENCE if header else 0,
+            beacon=beacon,
+            header=header,
+        )
+        return self.transceiver.seal_frame(frame, now_s)

@@ -1,0 +1,131 @@
+"""The child's side of a visit: it tunes to its parent once a period, and responds to each poll."""
+
+import math
+
+from ridgemesh.radio.access.cells.packets import fill_frame, measure_bytes
+from ridgemesh.radio.access.cells.plan import RelayPlan
+from ridgemesh.radio.access.cells.polls import HISTORY_MASK, LINK_TIMEOUT_S, split_entries
+from ridgemesh.radio.access.cells.station import Station, measure_beacon_bytes
+from ridgemesh.radio.access.cells.timing import OffsetFilter
+from ridgemesh.radio.wire.cell_headers import POLL_SEQUENCE_MODULUS, CellHeader, PollHeader, ResponseHeader
+from ridgemesh.radio.wire.frame import Frame
+
+_GUARD_S = 0.07
+# The mesh time of two neighbors differs by up to a second. A missed poll may mean that the parent has moved
+# its periods, as it does when it hears its own parent for the first time.
+_MISS_GUARD_S = 0.3
+_UNSYNCHRONIZED_GUARD_S = 1.5
+_BLOCK_COUNT = 4
+_POLL_WAIT_MIN_S = 0.6  # A window that leaves less of the visit shows that no poll will follow.
+
+
+class Visitor:
+    """It keeps `origin_s`, the start of period 0, equal to the parent's. `miss_count` counts vain visits."""
+
+    def __init__(self, station: Station) -> None:
+        self._station = station
+        self.is_visiting = self.needs_beacon = False
+        self.origin_s = self._offset_s = self._deadline_s = self._period_s = self._started_s = 0.0
+        self.timer_s, self._polled_s = math.inf, -math.inf
+        self.parent = self.miss_count = self._period_index = self._frequency = 0
+        self._sequence = self._history = 0  # Of the polls, as in `ResponseHeader`.
+        self._has_sent_beacon = False
+        self._poll: PollHeader | None = None  # One that awaits its response.
+        self._filter = OffsetFilter(1, 1, 0)
+
+    def apply_plan(self, plan: RelayPlan, origin_s: float, now_s: float) -> None:
+        self.parent, self._frequency, self._period_s = plan.parent, plan.parent_frequency, plan.period_s
+        self.origin_s, self.miss_count, self.is_visiting, self.needs_beacon = origin_s, 0, False, True
+        self._filter = OffsetFilter(plan.period_s, _BLOCK_COUNT, self._station.context.parameters.jitter_s)
+        if plan.appointment:
+            _, self._offset_s, self._deadline_s = plan.appointment
+            self._period_index = 0
+            self.skip_past_visits(now_s)
+
+    def skip_past_visits(self, now_s: float) -> None:
+        period_index = math.ceil((now_s - self.origin_s - self._offset_s) / self._period_s)
+        self._period_index = max(self._period_index, period_index)
+
+    @property
+    def _due_s(self) -> float:
+        return self.origin_s + self._offset_s + self._period_index * self._period_s
+
+    @property
+    def departure_s(self) -> float:
+        """When the relay must leave its home frequency."""
+        if not self.parent:
+            return math.inf
+        guard_s = min(_GUARD_S + _MISS_GUARD_S * self.miss_count, _UNSYNCHRONIZED_GUARD_S)
+        guard_s = guard_s if self._filter.sample_count else _UNSYNCHRONIZED_GUARD_S
+        return self._due_s - guard_s - self._station.timing.retune_s
+
+    def start_visit(self, now_s: float) -> None:
+        self.is_visiting, self._started_s, self._poll = True, now_s, None
+        self.timer_s = self._due_s + self._deadline_s
+        self._station.modem.change_frequency(self._frequency, now_s)
+
+    def receive_cell_frame(self, header: CellHeader, now_s: float) -> None:
+        timing = self._station.timing
+        window_s = timing.compute_grants_s(header.grants)
+        window_s += header.slot_count * timing.compute_slot_s(header.slot_payload_bytes)
+        if self.is_visiting and not self._poll and now_s + window_s + _POLL_WAIT_MIN_S > self.timer_s:
+            self.timer_s = now_s
+
+    def receive_poll(self, frame: Frame, header: PollHeader, frame_bytes: int, now_s: float) -> None:
+        if not self.is_visiting:
+            return
+        station = self._station
+        due_s = station.timing.compute_write_time_s(frame_bytes, now_s) - header.lateness_s
+        due_s -= self._filter.add_sample(due_s - self._offset_s)
+        self.origin_s += math.remainder(due_s - self._due_s, self._period_s)
+        station.load.parent_price = header.price
+        distance = (header.sequence - self._sequence) % POLL_SEQUENCE_MODULUS
+        history = self._history << distance if now_s < self._polled_s + LINK_TIMEOUT_S else 0
+        self._history = (history | station.forwarder.accept_hops(frame, now_s)) & HISTORY_MASK
+        if self._has_sent_beacon and header.history << 1 >> distance & 1:
+            self.needs_beacon = False
+        entries = station.list_sent_entries(self.parent)
+        taken, lost = split_entries(entries, header.sequence - 1, header.history)
+        station.link.settle_entries(taken, lost, self.parent, now_s)
+        self._sequence, self._polled_s, self._poll, self.timer_s = header.sequence, now_s, header, now_s
+        self.miss_count = 0
+
+    def handle_timer(self, now_s: float) -> bytes | None:
+        """Send the response that is due, or end the visit."""
+        if self._poll:
+            poll, self._poll = self._poll, None
+            return self._send_response(poll, now_s)
+        station = self._station
+        duration_s = now_s - self._started_s + station.timing.retune_s
+        station.load.activity_s["visit"] += duration_s
+        station.load.record_work(duration_s, now_s)
+        self.miss_count += self._polled_s < self._started_s
+        self.is_visiting, self.timer_s = False, math.inf
+        self._period_index += 1
+        self.skip_past_visits(now_s - self._deadline_s)
+        return None
+
+    def _send_response(self, poll: PollHeader, now_s: float) -> bytes:
+        station = self._station
+        beacon = station.router.create_beacon(now_s) if self.needs_beacon else None
+        if measure_beacon_bytes(beacon) > poll.grant_bytes:
+            beacon = None
+        entries = [
+            entry for entry in station.link.list_sendable_entries(now_s) if entry.next_hop == self.parent
+        ]
+        selected, omitted = fill_frame(
+            station.list_candidates(entries, now_s), poll.grant_bytes - measure_beacon_bytes(beacon)
+        )
+        header = ResponseHeader(self.parent, poll.sequence, self._history, measure_bytes(omitted))
+        data = station.seal_frame(header, selected, beacon, now_s)
+        station.modem.send_frame(data, now_s)
+        station.link.record_attempts(
+            [item.entry for item in selected],
+            poll.sequence.to_bytes(),
+            lambda _: now_s + LINK_TIMEOUT_S,
+            now_s,
+        )
+        self._has_sent_beacon = beacon is not None
+        is_continuing = poll.may_continue and (poll.has_backlog or bool(omitted))
+        self.timer_s = self._due_s + self._deadline_s if is_continuing else now_s
+        return data

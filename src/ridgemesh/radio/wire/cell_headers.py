@@ -1,0 +1,212 @@
+"""The headers of the frames of scheduled cells. docs/internals/cells.md gives the layout.
+
+They follow the first byte, the sender and a relay's advertisement. The items are those of any frame.
+"""
+
+import math
+import struct
+from enum import IntEnum
+from typing import NamedTuple
+
+from ridgemesh.core.errors import MalformedPacketError
+from ridgemesh.radio.wire.addresses import (
+    ADDRESS_BITS,
+    ADDRESS_MASK,
+    encode_compact_address,
+    parse_compact_address,
+)
+
+CELL_SEQUENCE_MODULUS = 256
+SLOT_SEQUENCE_MODULUS = 4
+POLL_SEQUENCE_MODULUS = 16
+POLL_HISTORY_COUNT = 4
+TIMESTAMP_STEP_S = 0.004
+TIMESTAMP_MODULUS = 256
+LATENESS_STEP_S = 0.02
+LATENESS_MAX_S = 1023 * LATENESS_STEP_S
+DELAY_MAX_S = 4095
+SLOT_COUNT_MAX = GRANT_COUNT_MAX = 31
+SLOT_PAYLOAD_BYTES = 3, 20, 32, 44  # An update, a location, a short text and most texts.
+GRANT_BYTES = 3
+GRANT_BYTES_MAX = 255
+REQUEST_STEP_BYTES = 4
+REQUEST_BYTES_MAX = 63 * REQUEST_STEP_BYTES
+BACKLOG_STEP_BYTES = 2
+BACKLOG_BYTES_MAX = 255 * BACKLOG_STEP_BYTES
+
+_CELL = struct.Struct(">BBBH")  # sequence, timestamp, price, window
+_GRANT = struct.Struct(">HB")
+_POLL = struct.Struct(">BBBH")  # sequence and history, price, grant, lateness with frequency and flags
+_RESPONSE = struct.Struct(">BB")  # sequence and history, backlog
+_ANNOUNCEMENT = struct.Struct(">BH")  # price, frequency and delay
+_PRICE_SCALE = 40  # Of the square root, which keeps low prices exact.
+_RETRY_FLAG, _REQUEST_FLAG = 1, 2  # In a slot's type.
+_EMERGENCY_FLAG, _INQUIRY_FLAG = 0x80, 0x40  # In its request.
+
+
+class HeaderType(IntEnum):
+    """The low three bits of the first byte. A slot uses the two lowest as flags."""
+
+    CELL = 0
+    POLL = 1
+    RESPONSE = 2
+    ANNOUNCEMENT = 3
+    SLOT = 4
+
+
+class Grant(NamedTuple):
+    handheld: int
+    payload_bytes: int
+
+
+class CellHeader(NamedTuple):
+    """Opens a window: a slot for each grant, and then `slot_count` for random access."""
+
+    sequence: int
+    timestamp: int  # When the host wrote the frame, in `TIMESTAMP_STEP_S` modulo `TIMESTAMP_MODULUS`.
+    price: float
+    frequency: int
+    slot_payload_bytes: int
+    slot_count: int
+    grants: tuple[Grant, ...] = ()
+
+
+class PollHeader(NamedTuple):
+    child: int
+    sequence: int
+    history: int  # Bit i is set if the response to poll `sequence - 1 - i` was accepted.
+    price: float  # Of the path from the sender's end of this link.
+    frequency: int
+    lateness_s: float  # Since the start of the appointment.
+    grant_bytes: int
+    has_backlog: bool
+    may_continue: bool
+
+
+class ResponseHeader(NamedTuple):
+    parent: int
+    sequence: int  # Of the poll.
+    history: int  # Bit i is set if the poll `sequence - i` was accepted.
+    backlog_bytes: int
+
+
+class CellAnnouncement(NamedTuple):
+    """The sender opens its cell on `frequency` in `delay_s`."""
+
+    price: float
+    frequency: int
+    delay_s: int
+
+
+class SlotHeader(NamedTuple):
+    """A handheld's frame in the window of the cell frame `sequence`, which it thereby confirms."""
+
+    relay: int
+    sequence: int  # Modulo `SLOT_SEQUENCE_MODULUS`.
+    is_granted: bool
+    is_retry: bool = False
+    request_bytes: int = 0
+    is_emergency: bool = False  # Of the request.
+    inquiry_age_s: int = 0  # If not 0, it has missed a proof that is at most this old.
+
+
+RelayHeader = CellHeader | PollHeader | ResponseHeader | CellAnnouncement
+
+
+def _encode_price(price: float) -> int:
+    return min(round(_PRICE_SCALE * math.sqrt(price)), 255)
+
+
+def _parse_price(code: int) -> float:
+    return (code / _PRICE_SCALE) ** 2
+
+
+def _encode_backlog(size_bytes: int) -> int:
+    return math.ceil(min(size_bytes, BACKLOG_BYTES_MAX) / BACKLOG_STEP_BYTES)
+
+
+def encode_relay_header(header: RelayHeader) -> tuple[int, bytes]:
+    """Return the type and the bytes of `header`."""
+    if isinstance(header, CellHeader):
+        window = header.frequency << 2 | SLOT_PAYLOAD_BYTES.index(header.slot_payload_bytes)
+        window = (window << 5 | header.slot_count) << 5 | len(header.grants)
+        fields = _CELL.pack(header.sequence, header.timestamp, _encode_price(header.price), window)
+        return HeaderType.CELL, fields + b"".join(_GRANT.pack(*grant) for grant in header.grants)
+    if isinstance(header, CellAnnouncement):
+        fields = _ANNOUNCEMENT.pack(_encode_price(header.price), header.frequency << 12 | header.delay_s)
+        return HeaderType.ANNOUNCEMENT, fields
+    feedback = header.sequence << POLL_HISTORY_COUNT | header.history
+    if isinstance(header, ResponseHeader):
+        fields = _RESPONSE.pack(feedback, _encode_backlog(header.backlog_bytes))
+        return HeaderType.RESPONSE, encode_compact_address(header.parent) + fields
+    lateness = round(min(header.lateness_s, LATENESS_MAX_S) / LATENESS_STEP_S)
+    flags = lateness << 6 | header.frequency << 2 | header.has_backlog << 1 | header.may_continue
+    fields = _POLL.pack(feedback, _encode_price(header.price), _encode_backlog(header.grant_bytes), flags)
+    return HeaderType.POLL, encode_compact_address(header.child) + fields
+
+
+def parse_relay_header(header_type: int, body: bytes, offset: int) -> tuple[RelayHeader, int]:
+    """Return the header at `offset` and the offset after it. May raise `IndexError` or `struct.error`."""
+    if header_type == HeaderType.CELL:
+        sequence, timestamp, price, window = _CELL.unpack_from(body, offset)
+        start = offset + _CELL.size
+        end = start + _GRANT.size * (window & GRANT_COUNT_MAX)
+        grants = tuple(Grant(*_GRANT.unpack_from(body, index)) for index in range(start, end, _GRANT.size))
+        slots = SLOT_PAYLOAD_BYTES[window >> 10 & 3], window >> 5 & SLOT_COUNT_MAX
+        return CellHeader(sequence, timestamp, _parse_price(price), window >> 12, *slots, grants), end
+    if header_type == HeaderType.ANNOUNCEMENT:
+        price, start = _ANNOUNCEMENT.unpack_from(body, offset)
+        announcement = CellAnnouncement(_parse_price(price), start >> 12, start & DELAY_MAX_S)
+        return announcement, offset + _ANNOUNCEMENT.size
+    neighbor, offset = parse_compact_address(body, offset)
+    sequence, history = divmod(body[offset], 1 << POLL_HISTORY_COUNT)
+    if header_type == HeaderType.RESPONSE:
+        backlog_bytes = body[offset + 1] * BACKLOG_STEP_BYTES
+        return ResponseHeader(neighbor, sequence, history, backlog_bytes), offset + _RESPONSE.size
+    _, price, grant, flags = _POLL.unpack_from(body, offset)
+    poll = PollHeader(
+        neighbor,
+        sequence,
+        history,
+        price=_parse_price(price),
+        frequency=flags >> 2 & 15,
+        lateness_s=(flags >> 6) * LATENESS_STEP_S,
+        grant_bytes=grant * BACKLOG_STEP_BYTES,
+        has_backlog=bool(flags & 2),
+        may_continue=bool(flags & 1),
+    )
+    return poll, offset + _POLL.size
+
+
+def create_slot_id(handheld: int, header: SlotHeader) -> bytes:
+    """Return the two bytes that name the sender of a slot's frame, and that acknowledge the frame."""
+    return ((header.sequence << 1 | header.is_granted) << ADDRESS_BITS | handheld).to_bytes(2)
+
+
+def encode_slot_header(handheld: int, header: SlotHeader) -> tuple[int, bytes]:
+    """Return the type and the bytes of `header`, which start with the sender."""
+    fields = create_slot_id(handheld, header) + encode_compact_address(header.relay)
+    header_type = HeaderType.SLOT | _RETRY_FLAG * header.is_retry
+    if not (header.request_bytes or header.inquiry_age_s):
+        return header_type, fields
+    request = math.ceil(header.request_bytes / REQUEST_STEP_BYTES) | _EMERGENCY_FLAG * header.is_emergency
+    inquiry = header.inquiry_age_s.to_bytes() if header.inquiry_age_s else b""
+    return header_type | _REQUEST_FLAG, fields + (request | _INQUIRY_FLAG * len(inquiry)).to_bytes() + inquiry
+
+
+def parse_slot_header(header_type: int, body: bytes) -> tuple[int, SlotHeader, int]:
+    """Return the sender, the header, and the offset after it. May raise `IndexError`."""
+    slot_id, (relay, offset) = body[1] << 8 | body[2], parse_compact_address(body, 3)
+    sequence, is_granted = divmod(slot_id >> ADDRESS_BITS, 2)
+    header = SlotHeader(relay, sequence, bool(is_granted), bool(header_type & _RETRY_FLAG))
+    if header_type & _REQUEST_FLAG:
+        request, has_inquiry = body[offset], bool(body[offset] & _INQUIRY_FLAG)
+        header = header._replace(
+            request_bytes=request % _INQUIRY_FLAG * REQUEST_STEP_BYTES,
+            is_emergency=bool(request & _EMERGENCY_FLAG),
+            inquiry_age_s=body[offset + 1] if has_inquiry else 0,
+        )
+        if not (header.request_bytes or header.inquiry_age_s):
+            raise MalformedPacketError(f"slot has {request=:#x}, which asks for nothing")
+        offset += 1 + has_inquiry
+    return slot_id & ADDRESS_MASK, header, offset
