@@ -40,6 +40,12 @@ def format_report(report: dict[str, Any]) -> str:
     for role, summary in report["roles"].items():
         rows[f"{role} ({summary['radio_count']})"] = _ROLE_FORMAT.format_map(summary)
     rows |= {name: _format_counts(report[name]) for name in ("airtime_s", "frames", "backbone", "replies")}
+    if (backbone_bytes := report.get("backbone_bytes")) and backbone_bytes["per_message"] is not None:
+        rows["backbone_bytes"] = "{per_message:,} for each message, to and from the hub".format_map(
+            backbone_bytes
+        )
+    if "plan" in report:
+        rows["plan"] = report["plan"]
     rows |= {name: str(report[name]) for name in ("max_duty_cycle", "peak_state_bytes", "watchdog_resets")}
     rows["violations"] = str(len(report["violations"]))
     lines = [f"{name:<26}{value}" for name, value in rows.items()]

@@ -2,12 +2,13 @@
 
 from collections.abc import Sequence
 from functools import partial
-from typing import TextIO
+from typing import Any, TextIO
 
 from ridgemesh.backbone.hub.transport import Hub
 from ridgemesh.testbed.driver import ScenarioDriver
 from ridgemesh.testbed.monitor import RunMonitor
 from ridgemesh.testbed.replayer import EventReplayer
+from ridgemesh.testbed.report.backbone_bytes import summarize_backbone_bytes
 from ridgemesh.testbed.scenario.district import ScenarioDistrict, create_random
 from ridgemesh.testbed.scenario.model import Event, Scenario
 from ridgemesh.testbed.sim.backbone_network import BackboneNetwork, HubFactory
@@ -30,7 +31,6 @@ class ScenarioRunner(EventReplayer):
     ) -> None:
         self.monitor = RunMonitor(scenario, district, scheduler, trace_file, is_plain_tnc)
         self.medium, recorder = self.monitor.medium, self.monitor.recorder
-        self.finish_run = self.monitor.finish_run
         factories = hub_factories or [partial(Hub, HUB_TRANSPORT_ID, create_random(scenario.seed, "hub"))]
         backbones = [
             BackboneNetwork(scenario, scheduler, factory, recorder.boundary) for factory in factories
@@ -44,3 +44,11 @@ class ScenarioRunner(EventReplayer):
     def apply_event(self, event: Event) -> None:
         self.monitor.apply_event(event)
         super().apply_event(event)
+
+    def finish_run(self) -> dict[str, Any]:
+        """Run the checks that are due and return the report."""
+        report = self.monitor.finish_run()
+        message_count = report["messages"]["measured"]
+        return report | {
+            "backbone_bytes": summarize_backbone_bytes(self._scenario, self.backbones, message_count)
+        }

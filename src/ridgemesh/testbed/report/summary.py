@@ -196,7 +196,7 @@ def create_report(scenario: Scenario, recorder: Recorder, medium: Medium, now_s:
         r.delivered_at_s is not None and scenario.is_measured(r.delivered_at_s) for r in all_records
     )
     late_events = [record.event for record in records if compute_time_to_proof_s(record) > ON_TIME_LIMIT_S]
-    measured_s = min(scenario.duration_s, now_s - scenario.warmup_s)
+    measured_s = scenario.get_measured_s(now_s)
     busiest_airtime_s = max(recorder.node_airtimes_s.values(), default=0)
     return {
         "messages": {

@@ -96,6 +96,8 @@ class GeneratorOptions:
     loss_block: int = _define_option(0, "Apply a link's loss to each block of this many bytes in a frame.", 0)
     duty_cycle: float = _define_option(100.0, "Each radio's airtime limit, in percent of any hour.")
     modem: str = _define_option("", f"Replace the radio model's modem with {' or '.join(MODEM_CLASSES)}.")
+    uplink_kbps: float = _define_option(0.0, "Limit each gateway's and coordinator's uplink to this rate.", 0)
+    uplink_round_trip: float = _define_option(0.0, "Give those uplinks this round trip to the hub, in s.", 0)
     chain_length: int = _define_option(0, "Put relays in valleys, this many in a row behind a gateway.", 0)
     team_size: int = _define_option(6, "Handhelds per team.", 1)
     moving_teams: int = _define_option(0, "Number of teams that walk at 4 km/h.", 0)
@@ -386,6 +388,14 @@ def redirect_to_command(document: JsonObject) -> JsonObject:
     return document | {"events": list(map(redirect_event, document["events"]))}
 
 
+def _limit_uplinks(document: JsonObject, options: GeneratorOptions) -> JsonObject:
+    values = {"bitrate_bps": 1000 * options.uplink_kbps, "round_trip_s": options.uplink_round_trip}
+    uplink = {key: value for key, value in values.items() if value}
+    names = {*list_names(document, "gateway"), *list_names(document, "coordinator")} if uplink else ()
+    nodes = [node | {"uplink": uplink} if node["name"] in names else node for node in document["nodes"]]
+    return document | {"nodes": nodes}
+
+
 def apply_settings(document: JsonObject, options: GeneratorOptions) -> JsonObject:
     """Return the scenario `document` with the seed, times, radio, recipients and uplinks of `options`."""
     times = {"warmup_s": options.warmup, "duration_s": options.duration, "drain_s": options.drain}
@@ -407,7 +417,7 @@ def apply_settings(document: JsonObject, options: GeneratorOptions) -> JsonObjec
         document = redirect_to_command(document)
     for key in "state_budget_bytes", "nodes", "links", "events":  # The long lists stay at the file's end.
         document[key] = document.pop(key)
-    return add_best_uplinks(document, options.extra_uplinks)
+    return _limit_uplinks(add_best_uplinks(document, options.extra_uplinks), options)
 
 
 def generate_scenario(options: GeneratorOptions) -> JsonObject:

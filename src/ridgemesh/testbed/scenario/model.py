@@ -19,7 +19,7 @@ from ridgemesh.node.files import convert_storage_errors
 from ridgemesh.node.validation import convert_input, create_field_error
 from ridgemesh.testbed.report.battery import Battery
 from ridgemesh.testbed.scenario import schema
-from ridgemesh.testbed.scenario.schema import BackboneParameters, Disk, FaultType, FloodKind
+from ridgemesh.testbed.scenario.schema import BackboneParameters, Disk, FaultType, FloodKind, UplinkParameters
 from ridgemesh.testbed.sim.fading import FadingParameters
 from ridgemesh.testbed.sim.medium import RadioLink
 from ridgemesh.testbed.sim.modems import MODEM_CLASSES, describe_modem
@@ -116,6 +116,7 @@ class Scenario:
     has_given_plan: bool = False  # The simulator gives the relays a plan of cells.
     loss_block_bytes: int | None = None  # A link's loss applies to each block of this size in a frame.
     modem: str | None = None  # A key of `MODEM_CLASSES`, which `radio` then describes.
+    uplinks: dict[str, UplinkParameters] = field(default_factory=dict)  # Those that differ from `backbone`.
     batteries: dict[Role, Battery] = field(default_factory=dict)  # Those that differ from the defaults.
 
     @property
@@ -124,6 +125,15 @@ class Scenario:
 
     def is_measured(self, time_s: float) -> bool:
         return self.warmup_s <= time_s < self.warmup_s + self.duration_s
+
+    def get_measured_s(self, now_s: float) -> float:
+        """Return how much of the measured phase has passed at `now_s`."""
+        return max(min(self.duration_s, now_s - self.warmup_s), 0)
+
+    def get_uplink_latency_s(self, name: str) -> float:
+        """Return the one-way latency between node `name` and the hub."""
+        round_trip_s = self.uplinks.get(name, UplinkParameters()).round_trip_s
+        return self.backbone.latency_s if round_trip_s is None else round_trip_s / 2
 
     def list_recipients(self, event: SendEvent) -> list[str]:
         """Return the nodes of which one must prove the message."""
@@ -346,6 +356,7 @@ def parse_scenario(document: object, modem: str | None = None) -> Scenario:
         has_given_plan=fields.given_plan,
         loss_block_bytes=fields.loss_block_bytes,
         modem=modem,
+        uplinks={node.name: node.uplink for node in nodes if node.uplink},
     )
 
 

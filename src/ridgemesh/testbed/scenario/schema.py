@@ -45,6 +45,13 @@ class BackboneParameters(Struct, frozen=True):
     latency_s: _NonNegative
 
 
+class UplinkParameters(Struct, frozen=True):
+    """A node's own connection to the hub."""
+
+    bitrate_bps: Annotated[float, Meta(ge=1, le=1e12)] | None = None  # In each direction.
+    round_trip_s: _NonNegative | None = None
+
+
 class FadingFields(Struct):
     relay_shadowing_db: _Deviation
     handheld_shadowing_db: _Deviation
@@ -58,6 +65,7 @@ class NodeFields(Struct):
     role: Literal["handheld", "relay", "gateway", "coordinator", "outsider"]
     lat: _Latitude | None = None
     lon: _Longitude | None = None
+    uplink: UplinkParameters | None = None
 
 
 class LinkFields(Struct, array_like=True, forbid_unknown_fields=True):

@@ -23,6 +23,7 @@ TRAFFIC_OPTION_NAMES |= {
     "duty_cycle",
     "modem",
 }
+TRAFFIC_OPTION_NAMES |= {"uplink_kbps", "uplink_round_trip"}
 _FIX_DEVIATION_DEGREES = 0.0005
 
 

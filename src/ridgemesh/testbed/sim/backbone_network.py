@@ -23,6 +23,9 @@ from ridgemesh.testbed.sim.scheduler import Scheduler
 
 LOAD_INTERVAL_S = 0.2
 SOCKET_BUFFER_BYTES = 256 * 1024
+# Those of the daemon's uplink: the kernel's, and the write buffer beyond which it drops packets.
+SEND_BUFFER_BYTES = 32_768
+WRITE_BUFFER_BYTES = 4096
 # A stock hub drops a peer after this long in silence, or with full buffers.
 HUB_TIMEOUT_S = 27.0
 
@@ -64,22 +67,22 @@ class UplinkObserver(Protocol):
 
 
 class _Direction:
-    """One direction of a connection: a fixed delay, then a backlog that grows while `is_blocked()`."""
+    """One direction of a connection: a delay, then a backlog that grows while `is_blocked()`."""
 
-    def __init__(self, delay_line: "_DelayLine", is_blocked: Callable[[], bool]) -> None:
+    def __init__(self, delay_line: "_DelayLine | _LimitedLine", is_blocked: Callable[[], bool]) -> None:
         self.is_blocked = is_blocked
         self.splitter = FrameSplitter(SOCKET_BUFFER_BYTES)
-        self._delay_line = delay_line
+        self.delay_line = delay_line
         self._deliveries: deque[Callable[[], None]] = deque()
         self._due_count = 0
 
-    def schedule_delivery(self, deliver: Callable[[], None]) -> None:
+    def schedule_delivery(self, deliver: Callable[[], None], size_bytes: int = 0) -> None:
         self._deliveries.append(deliver)
-        self._delay_line.schedule_arrival(self)
+        self.delay_line.schedule_arrival(self, size_bytes)
 
     def can_extend_delivery(self) -> bool:
         """Return whether a new delivery would directly follow the previous one, at the same time."""
-        return self._delay_line.is_last_arrival(self)
+        return self.delay_line.is_last_arrival(self)
 
     def flush_backlog(self, arrival_count: int = 0) -> None:
         self._due_count += arrival_count
@@ -91,13 +94,15 @@ class _Direction:
 class _DelayLine:
     """The latency of all connections. Arrivals with equal times, as of a broadcast, share one event."""
 
+    unsent_bytes = 0
+
     def __init__(self, scheduler: Scheduler, latency_s: float) -> None:
         self._scheduler = scheduler
         self._latency_s = latency_s
         self._sent_at_s = -math.inf  # The time at which `_arrivals` were scheduled.
         self._arrivals: list[_Direction] = []
 
-    def schedule_arrival(self, direction: _Direction) -> None:
+    def schedule_arrival(self, direction: _Direction, size_bytes: int) -> None:
         if (now_s := self._scheduler.now_s) != self._sent_at_s:
             self._sent_at_s, self._arrivals = now_s, []
             self._scheduler.call_at(now_s + self._latency_s, self._flush_arrivals, self._arrivals)
@@ -113,10 +118,32 @@ class _DelayLine:
             direction.flush_backlog(1)
 
 
+class _LimitedLine:
+    """One direction of one connection, which serializes its writes at `bitrate_bps`."""
+
+    def __init__(self, scheduler: Scheduler, latency_s: float, bitrate_bps: float | None) -> None:
+        self._scheduler = scheduler
+        self._latency_s = latency_s
+        self._byte_s = 8 / bitrate_bps if bitrate_bps else 0
+        self._idle_at_s = 0.0
+
+    @property
+    def unsent_bytes(self) -> float:
+        return max(self._idle_at_s - self._scheduler.now_s, 0) / self._byte_s if self._byte_s else 0
+
+    def schedule_arrival(self, direction: _Direction, size_bytes: int) -> None:
+        self._idle_at_s = max(self._idle_at_s, self._scheduler.now_s) + size_bytes * self._byte_s
+        self._scheduler.call_at(self._idle_at_s + self._latency_s, direction.flush_backlog, 1)
+
+    def is_last_arrival(self, direction: _Direction) -> bool:
+        return False
+
+
 class Connection:
     """A TCP connection from node `name` to the hub. Bytes are delayed, never reordered.
 
-    As at a real hub, whole frames are dropped while the client cannot receive.
+    As at a real hub, whole frames are dropped while the client cannot receive, or while a limited uplink
+    has `SOCKET_BUFFER_BYTES` left to deliver.
     """
 
     def __init__(
@@ -133,19 +160,25 @@ class Connection:
         self._load_backlog_bytes = 0
         self._progress_count = 0  # Invalidates a pending hub timeout.
         self._writes: list[bytes] = []  # The latest, which the hub gets in one read.
-        create_direction = partial(_Direction, network.delay_line)
+        self._is_limited = name in network.scenario.uplinks
         silent_names, paused_names = network.silent_names, network.paused_names
-        self._upstream = create_direction(lambda: name in silent_names)
-        self._downstream = create_direction(lambda: name in silent_names or name in paused_names)
+        self._upstream = self._create_direction(lambda: name in silent_names)
+        self._downstream = self._create_direction(lambda: name in silent_names or name in paused_names)
         self._upstream.schedule_delivery(self._accept_at_hub)
+
+    @property
+    def unsent_bytes(self) -> float:
+        """What the client has written, and a limited uplink has not yet transmitted."""
+        return self._upstream.delay_line.unsent_bytes
 
     def send_bytes(self, data: bytes) -> None:
         if self._client is None:
             return
+        self._network.count_bytes(self._network.sent_bytes, self.name, len(data))
         self._observe_bytes(data, is_outbound=True)
         if not (self._writes and self._upstream.can_extend_delivery()):
             self._writes = []
-            self._upstream.schedule_delivery(partial(self._deliver_to_hub, self._writes))
+            self._upstream.schedule_delivery(partial(self._deliver_to_hub, self._writes), len(data))
         self._writes.append(data)
 
     def close(self) -> None:
@@ -159,17 +192,24 @@ class Connection:
         self.start_timeout()
 
     def send_to_client(self, data: bytes) -> None:
-        self._downstream.schedule_delivery(partial(self._deliver_to_client, data))
+        if self._downstream.delay_line.unsent_bytes >= SOCKET_BUFFER_BYTES:
+            self._count_dropped_packets(data)
+            return
+        self._network.count_bytes(self._network.received_bytes, self.name, len(data))
+        self._downstream.schedule_delivery(partial(self._deliver_to_client, data), len(data))
 
     def send_load(self, data: bytes) -> None:
         """Insert whole frames into a gateway's stream, unless its socket buffer is full."""
         if not (self._is_gateway and self._is_established and self._is_open_at_hub):
             return
-        if not self._downstream.is_blocked():
+        is_blocked = self._downstream.is_blocked()
+        if not (is_blocked or self._is_limited):
             self._deliver_to_client(data, is_load=True)
+        elif self._downstream.delay_line.unsent_bytes >= SOCKET_BUFFER_BYTES:
+            self._network.dropped_load_bytes += len(data)
         elif self._load_backlog_bytes < SOCKET_BUFFER_BYTES:
-            self._load_backlog_bytes += len(data)
-            self._downstream.schedule_delivery(partial(self._deliver_to_client, data, is_load=True))
+            self._load_backlog_bytes += len(data) * is_blocked
+            self._downstream.schedule_delivery(partial(self._deliver_to_client, data, True), len(data))
         else:
             self.start_timeout()
 
@@ -189,6 +229,19 @@ class Connection:
             self._load_backlog_bytes = 0
         self._upstream.flush_backlog()
         self._downstream.flush_backlog()
+
+    def _create_direction(self, is_blocked: Callable[[], bool]) -> _Direction:
+        network, scenario = self._network, self._network.scenario
+        if not self._is_limited:
+            return _Direction(network.delay_line, is_blocked)
+        latency_s, bitrate_bps = (
+            scenario.get_uplink_latency_s(self.name),
+            scenario.uplinks[self.name].bitrate_bps,
+        )
+        return _Direction(_LimitedLine(network.scheduler, latency_s, bitrate_bps), is_blocked)
+
+    def _count_dropped_packets(self, data: bytes) -> None:
+        self._network.dropped_packet_counts[self.name] += len(FrameSplitter(len(data)).split_packets(data))
 
     def _handle_timeout(self, progress_count: int) -> None:
         if progress_count == self._progress_count:
@@ -273,6 +326,9 @@ class BackboneNetwork:
         # What clients could not receive: the hub's packets by node name, and load.
         self.dropped_packet_counts: Counter[str] = Counter()
         self.dropped_load_bytes: int = 0
+        # By node name, in the measured phase: the bytes to and from the hub, with framing and without load.
+        self.sent_bytes: Counter[str] = Counter()
+        self.received_bytes: Counter[str] = Counter()
         self.silent_names: set[str] = set()
         self._create_hub = partial(create_hub, self._send_to_client, self._close_connection)
         self.hub: HubLike = self._create_hub()
@@ -284,6 +340,10 @@ class BackboneNetwork:
         connection_id = next(self._connection_ids)
         connection = self.connections[connection_id] = Connection(self, connection_id, name, client)
         return connection
+
+    def count_bytes(self, totals: Counter[str], name: str, size_bytes: int) -> None:
+        if self.scenario.is_measured(self.scheduler.now_s):
+            totals[name] += size_bytes
 
     def is_silent(self, name: str) -> bool:
         return name in self.silent_names
