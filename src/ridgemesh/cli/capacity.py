@@ -4,8 +4,8 @@ import json
 import os
 import statistics
 import sys
+from concurrent.futures import ProcessPoolExecutor
 from functools import partial
-from multiprocessing import Pool
 from pathlib import Path
 from typing import Any
 
@@ -18,10 +18,10 @@ from ridgemesh.cli.scenario_options import add_generator_options, html_option
 from ridgemesh.core.errors import InputError
 from ridgemesh.testbed.report.capacity import (
     Trial,
+    TrialRunner,
     create_document,
     find_capacity,
     find_next_uplink,
-    run_trial,
 )
 from ridgemesh.testbed.report.capacity_html import format_next_uplink, render_capacity_html
 from ridgemesh.testbed.report.summary import format_times
@@ -29,6 +29,7 @@ from ridgemesh.testbed.scenario.generator import GeneratorOptions, JsonObject
 from ridgemesh.testbed.scenario.model import load_document
 from ridgemesh.testbed.scenario.traffic import TRAFFIC_OPTION_NAMES
 from ridgemesh.testbed.scenario.uplinks import Topology
+from ridgemesh.testbed.sim.given_plan import PLAN_NOTE
 
 
 def _parse_seeds(text: str) -> list[int]:
@@ -59,10 +60,8 @@ def _load_district(path: Path, options: dict[str, Any]) -> JsonObject:
     return document
 
 
-def _run_and_log_trial(
-    options: GeneratorOptions, district: JsonObject | None, uplink: str | None = None
-) -> Trial:
-    trial = run_trial(options, district, uplink)
+def _run_and_log_trial(runner: TrialRunner, options: GeneratorOptions, uplink: str | None = None) -> Trial:
+    trial = runner.run_trial(options, uplink)
     label = f"seed {options.seed}" + (f", uplink at {uplink}" if uplink else "")
     outcome = "stopped early" if trial.is_stopped_early else format_times(trial.report)
     violation_count = len(trial.report["violations"])
@@ -73,7 +72,7 @@ def _run_and_log_trial(
 def _search_seed(
     options: GeneratorOptions, district: JsonObject | None, resolution: float, candidate_count: int
 ) -> dict[str, Any]:
-    run = partial(_run_and_log_trial, district=district)
+    run = partial(_run_and_log_trial, TrialRunner(district))
     result = find_capacity(options, resolution, run)
     relays = Topology(create_document(options, district)).rank_uplink_sites()[:candidate_count]
     next_uplink = find_next_uplink(options, resolution, run, relays, result["capacity"]) if relays else None
@@ -141,15 +140,16 @@ def command(
     searches = [GeneratorOptions(seed=seed, load=start_load, **options) for seed in _parse_seeds(seeds)]
     check_output_paths([scenario_path], [html_path])
     html_file = open_output(html_path)
-    with Pool(min(job_count or os.cpu_count() or 1, len(searches))) as pool:
-        results = pool.map(
-            partial(_search_seed, district=district, resolution=resolution, candidate_count=candidate_count),
-            searches,
-            1,
-        )
+    search = partial(_search_seed, district=district, resolution=resolution, candidate_count=candidate_count)
+    with ProcessPoolExecutor(min(job_count or os.cpu_count() or 1, len(searches))) as pool:
+        results = list(pool.map(search, searches))
     capacities = [result["capacity"] for result in results]
     median, worst = statistics.median(capacities), min(capacities)
     summary = f"capacity: median {median:g}, worst {worst} messages/h"
+    summary += (
+        f", on {frequency_count} frequencies" if (frequency_count := options["frequencies"]) > 1 else ""
+    )
+    summary += f" ({PLAN_NOTE})" if options["given_plan"] else ""
     if html_file:
         description = _describe_district(scenario_path, options)
         html_file.write(render_capacity_html(f"Simulated {summary}. District: {description}.", results))

@@ -44,6 +44,7 @@ class Recorder:
         self.violation_times_s: dict[tuple[str, str, str], float] = {}  # By promise, node and detail.
         self.class_airtimes_s: dict[str, float] = defaultdict(float, payload=0, proof=0, header=0, control=0)
         self.node_airtimes_s: dict[str, float] = defaultdict(float)
+        self.node_control_airtimes_s: dict[str, float] = defaultdict(float)
         self.backbone_counts: Counter[str] = Counter(received=0, dropped=0, admitted=0)
         self.state = StateChecker(self._context)
         self.watchdog_reset_count = 0
@@ -148,6 +149,7 @@ class Recorder:
         self.boundary.record_transmission(name, frame)
         if self._scenario.is_measured(self._scheduler.now_s):
             self.node_airtimes_s[name] += self._scenario.radio.get_airtime_s(len(frame))
+            self.node_control_airtimes_s[name] += airtimes_s.get("control", 0)
             for byte_class, airtime_s in airtimes_s.items():
                 self.class_airtimes_s[byte_class] += airtime_s
 

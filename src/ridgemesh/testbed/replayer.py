@@ -73,7 +73,7 @@ class EventReplayer:
     def schedule_event(self, event: Event) -> None:
         if isinstance(event, FaultEvent) and _select_disk(event) == "stale":
             self._scheduler.call_at(
-                event.at_s - STALE_DISK_AGE_S, self._driver.save_disk, event.node, event.index
+                get_first_effect_s(event), self._driver.save_disk, event.node, event.index
             )
         self._scheduler.call_at(event.at_s, self.apply_event, event)
 
@@ -186,6 +186,12 @@ def get_node_name(event: Event) -> str | None:
     if isinstance(event, SendEvent | CalloutEvent):
         return event.sender
     return event.node if isinstance(event, FaultEvent) else None
+
+
+def get_first_effect_s(event: Event) -> float:
+    """Return the time of `event`, or that of the copy which it restores of a disk."""
+    is_stale = isinstance(event, FaultEvent) and _select_disk(event) == "stale"
+    return event.at_s - STALE_DISK_AGE_S * is_stale
 
 
 def _select_disk(event: FaultEvent) -> Disk:

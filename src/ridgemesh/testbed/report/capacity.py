@@ -16,6 +16,7 @@ from ridgemesh.testbed.scenario.generator import GeneratorOptions, JsonObject, g
 from ridgemesh.testbed.scenario.model import SendEvent, parse_scenario
 from ridgemesh.testbed.scenario.traffic import replace_traffic
 from ridgemesh.testbed.scenario.uplinks import add_uplink
+from ridgemesh.testbed.sim.branches import WarmStart, find_branch_point
 from ridgemesh.testbed.sim.simulator import Simulator
 
 LOAD_MIN = 50
@@ -40,21 +41,32 @@ def create_document(options: GeneratorOptions, district: JsonObject | None = Non
     return generate_scenario(options) if district is None else replace_traffic(district, options)
 
 
-def run_trial(
-    options: GeneratorOptions, district: JsonObject | None = None, uplink: str | None = None
-) -> Trial:
-    """Simulate `options`, stopping once so many messages are late that the trial cannot pass.
+class TrialRunner:
+    """Simulates the loads of one district. They share the warm-up until the traffic starts."""
 
-    The relay named `uplink` is made a gateway.
-    """
-    document = create_document(options, district)
-    scenario = parse_scenario(add_uplink(document, uplink) if uplink else document)
+    def __init__(self, district: JsonObject | None = None) -> None:
+        self._district = district
+        self._start: WarmStart | None = None
+
+    def run_trial(self, options: GeneratorOptions, uplink: str | None = None) -> Trial:
+        """Simulate `options`. The relay named `uplink` is made a gateway."""
+        document = create_document(options, self._district)
+        scenario = parse_scenario(add_uplink(document, uplink) if uplink else document)
+        if not (self._start and self._start.is_beginning_of(scenario)):
+            self._start = None  # This frees its memory first.
+            point = find_branch_point([scenario], options.warmup / 2)
+            self._start = WarmStart(scenario, point, is_plain_tnc=False)
+        return self._start.run_branch(scenario, partial(_finish_trial, options.load))
+
+
+def _finish_trial(load: int, simulator: Simulator) -> Trial:
+    """Continue the run, and stop once so many messages are late that the trial cannot pass."""
+    scenario = simulator.scenario
     send_count = sum(isinstance(e, SendEvent) and scenario.is_measured(e.at_s) for e in scenario.events)
-    simulator = Simulator(scenario)
     scheduler = simulator.scheduler
     can_pass = send_count > 0
     while can_pass and scheduler.now_s < scenario.end_s:
-        scheduler.run_until(min(scheduler.now_s + _CHECK_INTERVAL_S, scenario.end_s))
+        scheduler.run_until(min(round(scheduler.now_s) + _CHECK_INTERVAL_S, scenario.end_s))
         late_count = sum(
             min(compute_time_to_proof_s(record), scheduler.now_s - record.event.at_s) > ON_TIME_LIMIT_S
             for record in simulator.runner.recorder.messages.records.values()
@@ -68,15 +80,13 @@ def run_trial(
         for record in simulator.runner.recorder.messages.records.values()
         if scenario.is_measured(record.event.at_s) and record.event.at_s + ON_TIME_LIMIT_S <= scheduler.now_s
     ]
-    return Trial(
-        options.load, is_passed, scheduler.now_s < scenario.end_s, report, summarize_times(decided_records)
-    )
+    return Trial(load, is_passed, scheduler.now_s < scenario.end_s, report, summarize_times(decided_records))
 
 
 def find_capacity(
     options: GeneratorOptions,
     resolution: float,
-    run: Callable[[GeneratorOptions], Trial] = run_trial,
+    run: Callable[[GeneratorOptions], Trial],
     passed_load: int = 0,
 ) -> dict[str, Any]:
     """Bracket capacity from `options.load`, then bisect until the bounds differ by the share `resolution`.

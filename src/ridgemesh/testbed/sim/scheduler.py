@@ -2,7 +2,8 @@
 
 import gc
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
+from contextlib import contextmanager
 from heapq import heapify, heappop, heappush
 from itertools import count
 from typing import Any, Protocol
@@ -14,6 +15,7 @@ SIMULATED_UTC_ORIGIN_S = 1_800_000_000.0  # The UTC of virtual time 0.
 # A district is millions of long-lived objects and few cycles; the default threshold of 700 rescans them.
 _GC_ALLOCATION_THRESHOLD = 100_000
 _BUCKET_S = 0.25  # A power of two, so that bucket limits are exact.
+_PREPENDED_SEQUENCE_START = -(2**29)
 
 
 _Entry = tuple[float, int, Callable[..., object], tuple[Any, ...]]
@@ -56,6 +58,15 @@ class VirtualScheduler:
             else:
                 self._buckets[end_s] = [entry]
                 heappush(self._bucket_ends_s, end_s)
+
+    @contextmanager
+    def prepend_callbacks(self) -> Iterator[None]:
+        """Among callbacks with equal times, run those that this context adds before all others."""
+        sequence, self._sequence = self._sequence, count(_PREPENDED_SEQUENCE_START)
+        try:
+            yield
+        finally:
+            self._sequence = sequence
 
     def find_next_time_s(self) -> float:
         """Return when the next callback is due, or infinity."""

@@ -1,5 +1,6 @@
 """The virtual-time driver: the production nodes, with real bytes and cryptography, in one process."""
 
+from collections.abc import Sequence
 from typing import Any, TextIO
 
 from ridgemesh.core.errors import InputError, StorageError
@@ -15,7 +16,7 @@ from ridgemesh.node.factory import create_node
 from ridgemesh.node.gateway import GatewayNode
 from ridgemesh.testbed.runner import ScenarioRunner
 from ridgemesh.testbed.scenario.district import create_district
-from ridgemesh.testbed.scenario.model import CalloutEvent, Scenario, SendEvent, configure_radio
+from ridgemesh.testbed.scenario.model import CalloutEvent, Event, Scenario, SendEvent, configure_radio
 from ridgemesh.testbed.scenario.schema import Disk
 from ridgemesh.testbed.sim.flash import SimulatedFlash
 from ridgemesh.testbed.sim.given_plan import PLAN_NOTE, GivenPlanInstaller
@@ -61,6 +62,13 @@ class Simulator:
         self._poll_backlogs()
         if len(self.hosts) >= _HUGE_PAGE_NODE_COUNT_MIN:
             self._collapse_heap()
+
+    def add_events(self, events: Sequence[Event]) -> None:
+        """Append `events` to the scenario as if it had always had them. All its own must be in the past."""
+        self.scenario.events.extend(events)
+        with self.scheduler.prepend_callbacks():
+            for event in events:
+                self.runner.schedule_event(event)
 
     def run_scenario(self) -> dict[str, Any]:
         """Run to the scenario's end and return the report."""
