@@ -119,3 +119,15 @@ def test_slow_uplinks_delay_a_proof_by_four_crossings_and_the_report_counts_byte
     sizes = reports[0]["backbone_bytes"]
     assert sizes["to_hub"]["coordinator"] > 66 and sizes["from_hub"]["coordinator"] > 0
     assert sizes["per_message"] == sum([*sizes["to_hub"].values(), *sizes["from_hub"].values()])
+
+
+def test_host_reports_congestion_and_then_drops_its_packets():
+    document = apply_settings(create_scenario_document(), replace(OPTIONS, uplink_kbps=64))
+    simulator = Simulator(parse_scenario(document))
+    simulator.scheduler.run_until(200)
+    host, congestion_states = simulator.hosts["coordinator0"], []
+    for _ in range(100):
+        host.send_bytes(bytes(1024))
+        congestion_states.append(host.is_congested())
+    assert congestion_states.index(True) in (31, 32)
+    assert simulator.runner.backbone.sent_bytes["coordinator0"] in (36 * 1024, 37 * 1024)

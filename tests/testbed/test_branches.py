@@ -27,6 +27,8 @@ def create_scenario(*events, seed=1, duration_s=150):
 def finish_run(simulator):
     """Return the time at which the branch started, its report and proofs, and the medium's random state."""
     start_s, report = round(simulator.scheduler.now_s), simulator.run_scenario()
+    # The sizes of Python objects vary by a few bytes with what the process has run before.
+    del report["peak_heap_bytes"], report["peak_heap_growth_bytes"]
     proof_times_s = [record.delivered_at_s for record in simulator.runner.recorder.messages.records.values()]
     return start_s, report, proof_times_s, simulator.runner.medium.random.getstate()
 

@@ -15,7 +15,7 @@ from ridgemesh.node.memory import measure_status
 from ridgemesh.testbed.runner import ScenarioRunner
 from ridgemesh.testbed.scenario.district import ScenarioDistrict, create_random
 from ridgemesh.testbed.scenario.model import Scenario
-from ridgemesh.testbed.sim.backbone_network import Connection
+from ridgemesh.testbed.sim.backbone_network import SEND_BUFFER_BYTES, WRITE_BUFFER_BYTES, Connection
 from ridgemesh.testbed.sim.flash import SimulatedFlash
 from ridgemesh.testbed.sim.scheduler import VirtualScheduler
 
@@ -191,7 +191,7 @@ class SimulatedHost:
         self._connection = self.backbones[hub_index].open_connection(self.name, self)
 
     def is_congested(self) -> bool:
-        return False  # The model has no send buffer.
+        return self._connection is not None and self._connection.unsent_bytes > SEND_BUFFER_BYTES
 
     def poll_hub(self, hub_index: int) -> bool:
         was_reachable = self._hub_poll_results.get(hub_index, False)
@@ -206,8 +206,9 @@ class SimulatedHost:
         self._is_connected = False
 
     def send_bytes(self, data: bytes) -> None:
-        if self._connection and self._is_connected:
-            self._connection.send_bytes(bytes(data))
+        connection = self._connection if self._is_connected else None
+        if connection and connection.unsent_bytes < SEND_BUFFER_BYTES + WRITE_BUFFER_BYTES:
+            connection.send_bytes(bytes(data))
 
     def _call_node(self, method_name: str, *args: Any) -> None:
         if self._paused_inputs is not None:
