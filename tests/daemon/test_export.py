@@ -77,6 +77,7 @@ def test_geojson_splits_a_long_track_and_has_no_line_of_one_point(directory, mon
         "track",
     ]
     assert features[2]["properties"]["description"] == SOS_TEXT
+    assert all(feature["properties"]["title"] == feature["properties"]["name"] for feature in features)
     assert features[3]["geometry"] == {"type": "LineString", "coordinates": [[7.1, 46.1], [7.2, 46.2]]}
     assert features[4]["properties"]["times"] == ["2020-09-13T12:28:00Z", "2020-09-13T12:29:00Z"]
 

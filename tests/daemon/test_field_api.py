@@ -126,6 +126,7 @@ def test_cot_feed_carries_a_marker_and_no_position(tmp_path):
         with start_command("run", directory):
             event = fromstring(server.recv(65_536))
     assert (event.get("type"), event.find("point").get("lon")) == ("b-m-p-s-m", "4.000000")
+    assert event.get("how") == "h-e"  # Its coordinates were typed.
     assert event.find("detail/contact").get("callsign") == "Clue (Team 1)"
     assert event.findtext("detail/remarks").startswith("Glove")
 

@@ -54,6 +54,8 @@ def _encode_event(
     uid: str, event_type: str, position: Position | None, time_s: float, detail: Element, text: str = ""
 ) -> bytes:
     location, how = (position.location, "m-g") if position else (_UNKNOWN_LOCATION, "h-g-i-g-o")
+    if position and event_type in (_MARKER_TYPE, _WAYPOINT_TYPE):
+        how = "h-e"  # Entered by a person. A marker does not say whether its coordinates came from a GPS.
     start, stale = format_utc(time_s), format_utc(time_s + STALE_AFTER_S)
     event = Element(
         "event", version="2.0", uid=uid, type=event_type, how=how, time=start, start=start, stale=stale

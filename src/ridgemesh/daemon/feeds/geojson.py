@@ -1,6 +1,7 @@
 """GeoJSON, generated in parts.
 
 Altitudes are properties, not third coordinates: ours are above sea level, and GeoJSON's above the ellipsoid.
+Maps differ in the property that labels a feature, so `name` and `title` are equal.
 """
 
 import json
@@ -18,7 +19,12 @@ def _format_feature(
 ) -> str:
     feature = {
         "type": "Feature",
-        "properties": {"name": source.name, "address": source.address.hex(), **properties},
+        "properties": {
+            "name": source.name,
+            "title": source.name,
+            "address": source.address.hex(),
+            **properties,
+        },
         "geometry": {"type": geometry_type, "coordinates": coordinates},
     }
     return json.dumps(feature, separators=(",", ":"))
