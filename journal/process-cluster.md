@@ -41,3 +41,18 @@ Both are used. A wall-clock alarm was not tried, because it would end every proc
 The run at 86d01b4 reported one P5 violation: a reply had reached a gateway about 35 s before its power was cut, and was judged right after the boot.
 The checker excuses a reply that a crash destroys, but the rig had never told it of any crash. It now records each boot as one, and a second run had six such replies, all excused, and no violation.
 That makes the missing record the likely cause of the first report. It does not prove it, because the first run was not judged again.
+
+## A testbed that falls behind
+
+**Problem.** In the first region run, the promise checker took over half of the controller's time, and frames arrived 10 to 100 s late. The report showed 322 of 6,862 messages proven, and no sign that the testbed was the cause.
+In the second, a shard was declared lost while it booted its nodes.
+
+| Option | Result |
+| --- | --- |
+| Remove the expensive checks | Used for that second run. It cannot show that the promises hold. |
+| Check in a thread | Not built: it shares the interpreter lock with the radio model. |
+| Check a recording afterward | Not built: no progress or violation would be visible during an hour's run. |
+| **Forward each observation with its scenario time to a forked checker** | The checker is unchanged, and its backlog delays only the report. |
+
+The maximum lag was already reported, but it missed this case: timers ran on time between reads, while the frames waited in the sockets. The controller therefore also times a round trip through each shard's queue.
+A shard's silence now counts only after its nodes have booted, and in the observer's own heartbeats, so that a stalled observer does not blame its peer. None of this has been run on a region yet.

@@ -52,6 +52,15 @@ def test_idle_paths_and_their_tunnel_outlast_a_flood():
     assert list_missing_addresses(harness, addresses) == []
 
 
+def test_idle_paths_outlast_a_flood_with_a_tunnel_for_each_path():
+    harness = VirtualHarness()
+    addresses, flooder = install_paths(harness, connect_client(harness), 10), RawPeer(harness)
+    for _ in range(2 * PATH_COUNT_MAX):
+        flooder.send_packets(create_tunnel_synthesis(harness.create_identity(), harness.random))
+        install_paths(harness, flooder, 1)
+    assert list_missing_addresses(harness, addresses) == []
+
+
 def test_path_in_use_outlasts_a_flood_on_its_own_connection():
     harness = VirtualHarness()
     sender, public_hub = harness.connect_peers(2)

@@ -54,8 +54,11 @@ class Path:
         return self.newer_announce or self.announce
 
     def get_owner(self) -> Hashable:
-        """Return what identifies the client that announced this path, also at a federated hub."""
-        return self.tunnel_id or self.connection_id
+        """Return what identifies the client that announced this path, also at a federated hub.
+
+        One connection can open any number of tunnels, so they count only where the connection is unknown.
+        """
+        return (self.tunnel_id if self.peer_link_count else None) or self.connection_id
 
     def is_in_use(self, now_s: float) -> bool:
         return now_s < self.used_at_s + PATH_USE_INTERVAL_S
@@ -157,7 +160,7 @@ class PathTable:
             for address, path in tunnel.items()
         }
         for tunnel_id, address in list_evicted_keys(
-            paths, Path.get_owner, lambda path: path.is_in_use(now_s)
+            paths, lambda path: path.tunnel_id, lambda path: path.is_in_use(now_s)
         ):
             del self._tunnels[tunnel_id][address]
             self._tunnel_path_count -= 1
