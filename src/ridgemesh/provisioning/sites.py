@@ -9,8 +9,8 @@ from ridgemesh.core.errors import InputError
 from ridgemesh.crypto.roster import Role
 from ridgemesh.incident.coordinates import parse_coordinates
 from ridgemesh.node.config import ROUTER_ROLES
-from ridgemesh.provisioning.csv_table import TableFormat, UniqueNames, read_table
 from ridgemesh.provisioning.spreadsheet import create_row
+from ridgemesh.provisioning.table import TableFormat, UniqueNames, read_table
 
 RELAY_MAST_M = 10.0
 HANDHELD_MAST_M = 1.5

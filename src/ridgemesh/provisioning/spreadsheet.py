@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from ridgemesh.core.errors import InputError
 from ridgemesh.crypto.roster import MEMBER_COUNT_MAX, Role, check_name_size
-from ridgemesh.provisioning.csv_table import (
+from ridgemesh.provisioning.table import (
     TableFormat,
     UniqueNames,
     clean_cell,
@@ -16,6 +16,15 @@ from ridgemesh.provisioning.csv_table import (
 
 MEMBER_ROLES = {role.name.lower(): role for role in Role if role is not Role.OUTSIDER}
 
+# A coordinator can read all of `command`, so only words that name that desk are synonyms for it.
+_ROLE_SYNONYMS = {
+    **dict.fromkeys(
+        ("searcher", "rescuer", "volunteer", "teamleader", "teammember", "portable"), Role.HANDHELD
+    ),
+    **dict.fromkeys(("repeater", "digipeater"), Role.RELAY),
+    **dict.fromkeys(("igate", "internetgateway"), Role.GATEWAY),
+    **dict.fromkeys(("dispatch", "dispatcher"), Role.COORDINATOR),
+}
 _INVALID_PATTERN = re.compile("[\x00-\x1f\x7f-\x9f\ud800-\udfff\ufffd]")
 _FORMAT = TableFormat(
     ("callsign", "role", "team"),
@@ -41,7 +50,7 @@ def create_row(call_sign: str, role_name: str, team: str, name_label: str = "cal
             raise InputError(f"{field} {value!r} has a control or replacement character")
     if not any(map(str.isalnum, call_sign)):
         raise InputError(f"{name_label} {call_sign!r} has no letter or digit")
-    role = MEMBER_ROLES.get(normalize_keyword(role_name))
+    role = (MEMBER_ROLES | _ROLE_SYNONYMS).get(normalize_keyword(role_name).removesuffix("s"))
     if role is None:
         raise InputError(f"role of {call_sign!r} is {role_name!r:.80}, expected {', '.join(MEMBER_ROLES)}")
     return RosterRow(call_sign, role, team)
