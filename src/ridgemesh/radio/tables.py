@@ -2,8 +2,9 @@
 
 import math
 import struct
-from collections.abc import Callable, Iterable, Iterator
-from functools import cache, partial
+from collections.abc import Iterable, Iterator
+from functools import cache
+from itertools import repeat
 from typing import Any, Generic, TypeVar
 
 from ridgemesh.core.arena import Arena
@@ -11,6 +12,7 @@ from ridgemesh.core.arena import Arena
 RecordT = TypeVar("RecordT", bound=tuple[Any, ...])
 
 _compile_format = cache(struct.Struct)  # Simulated nodes share each format in the CPU cache.
+_create_record: Any = tuple.__new__  # It skips the argument checks of a named tuple.
 
 
 def _find_aligned(buffer: bytearray, key: bytes, record_bytes: int, end: int) -> int:
@@ -27,7 +29,7 @@ class AddressTable(Generic[RecordT]):
     def __init__(
         self, arena: Arena, name: str, capacity: int, value_format: str, record_type: type[RecordT]
     ) -> None:
-        self._create_record: Callable[[Iterable[Any]], RecordT] = partial(tuple.__new__, record_type)
+        self._record_type = record_type
         self._record = _compile_format(">H" + value_format)
         self._record_bytes = self._record.size
         self._buffer = arena.allocate_buffer(name, capacity * self._record_bytes)
@@ -38,7 +40,9 @@ class AddressTable(Generic[RecordT]):
 
     def __iter__(self) -> Iterator[RecordT]:
         """Iterate over a snapshot of the records."""
-        return map(self._create_record, self._record.iter_unpack(self._buffer[: self._end]))
+        return map(
+            _create_record, repeat(self._record_type), self._record.iter_unpack(self._buffer[: self._end])
+        )
 
     @property
     def is_full(self) -> bool:
@@ -46,7 +50,10 @@ class AddressTable(Generic[RecordT]):
 
     def get_record(self, address: int) -> RecordT | None:
         offset = _find_aligned(self._buffer, address.to_bytes(2), self._record_bytes, self._end)
-        return None if offset < 0 else self._create_record(self._record.unpack_from(self._buffer, offset))
+        if offset < 0:
+            return None
+        record: RecordT = _create_record(self._record_type, self._record.unpack_from(self._buffer, offset))
+        return record
 
     def put_record(self, record: RecordT) -> None:
         """Replace or append `record`. Appending to a full table evicts the first record."""
@@ -116,13 +123,13 @@ class RecordList(Generic[RecordT]):
     ) -> None:
         self._record = _compile_format(">" + record_format)
         self._buffer = arena.allocate_buffer(name, capacity * self._record.size)
-        self._create_record: Callable[[Iterable[Any]], RecordT] = partial(tuple.__new__, record_type)
+        self._record_type = record_type
         self._capacity = capacity
         self.count = 0
 
     def read_records(self) -> list[RecordT]:
         data = self._buffer[: self.count * self._record.size]
-        return list(map(self._create_record, self._record.iter_unpack(data)))
+        return list(map(_create_record, repeat(self._record_type), self._record.iter_unpack(data)))
 
     def store_records(self, records: Iterable[RecordT]) -> None:
         """Replace the contents. Records past the capacity are dropped."""

@@ -3,6 +3,7 @@
 import math
 
 from ridgemesh.radio.access.cells.congestion import CellCongestionControl
+from ridgemesh.radio.access.cells.load import get_planner_settings
 from ridgemesh.radio.access.cells.selection import CellTable
 from ridgemesh.radio.access.cells.slots import SlotClient
 from ridgemesh.radio.access.cells.switch import SwitchingAccess
@@ -35,7 +36,9 @@ class HandheldCellAccess(SwitchingAccess):
         super().__init__(parts, congestion, now_s)
         context = parts.context
         self._timing = SlotTiming(context.parameters)
-        self._table = CellTable(self._settings, context.parameters.frequency_count, context.random)
+        self._table = CellTable(
+            get_planner_settings(context.parameters), context.parameters.frequency_count, context.random
+        )
         self._client: SlotClient | None = None
         self._search_frequencies: list[int] = []
         self._search_start_s = self._scan_end_s = self._announced_s = math.inf

@@ -1,22 +1,12 @@
 """What a relay measures of its own load, and the prices that follow from it."""
 
 import math
+from array import array
+from enum import IntEnum
 
+from ridgemesh.core.ports import RadioParameters
 from ridgemesh.radio.access.cells.plan import RelayPlan
-from ridgemesh.radio.planning.costs import PlannerSettings
-
-ACTIVITIES = (
-    "poll_payload",
-    "response_payload",
-    "link_headers",
-    "turnaround",
-    "poll_timeout",
-    "visit",
-    "cell_payload",
-    "cell_headers",
-    "granted_slots",
-    "access_slots",
-)
+from ridgemesh.radio.planning.costs import PlannerSettings, create_planner_settings
 
 _MEMORY_S = 400.0
 _CONGESTION_GAIN = 0.2
@@ -25,12 +15,29 @@ _CONGESTION_DECAY_PER_S = 0.01
 _CONGESTION_LEVEL_MAX = 4.0
 
 
-class CellLoad:
-    """`activity_s` sums the time of each of `ACTIVITIES`. `parent_price` is that of the last poll."""
+class Activity(IntEnum):
+    POLL_PAYLOAD = 0
+    RESPONSE_PAYLOAD = 1
+    LINK_HEADERS = 2
+    TURNAROUND = 3
+    POLL_TIMEOUT = 4
+    VISIT = 5
+    CELL_PAYLOAD = 6
+    CELL_HEADERS = 7
+    GRANTED_SLOTS = 8
+    ACCESS_SLOTS = 9
 
-    def __init__(self, settings: PlannerSettings) -> None:
-        self._settings = settings
-        self.activity_s = dict.fromkeys(ACTIVITIES, 0.0)
+
+def get_planner_settings(parameters: RadioParameters) -> PlannerSettings:
+    return create_planner_settings(parameters, parameters.frequency_count)
+
+
+class CellLoad:
+    """`activity_s` sums the time of each `Activity`. `parent_price` is that of the last poll."""
+
+    def __init__(self, parameters: RadioParameters) -> None:
+        self._parameters = parameters
+        self.activity_s = array("d", bytes(8 * len(Activity)))
         self.parent_price = self._path_cost = self._link_s = self._overhead_share = 0.0
         self._work_share = self._work_updated_s = self._level = self._level_updated_s = 0.0
 
@@ -40,21 +47,26 @@ class CellLoad:
         self._path_cost, self._link_s = plan.path_cost, self._settings.link_message_s * bool(plan.parent)
 
     @property
+    def _settings(self) -> PlannerSettings:
+        return get_planner_settings(self._parameters)
+
+    @property
     def utilization(self) -> float:
         """The share of time that visits, polls and the cell's packets need."""
         return self._work_share + self._overhead_share
 
     @property
     def cell_price(self) -> float:
-        return self._path_cost + self._compute_price(self._settings.cell_message_s)
+        return self._path_cost + self._compute_price(is_from_cell=True)
 
     @property
     def link_price(self) -> float:
-        return self._compute_price(self._settings.link_message_s)
+        return self._compute_price(is_from_cell=False)
 
-    def _compute_price(self, entry_s: float) -> float:
-        """Return the price of a message that takes `entry_s` of this relay's time to arrive."""
-        return self.parent_price + self._settings.compute_price(self.utilization) * (entry_s + self._link_s)
+    def _compute_price(self, is_from_cell: bool) -> float:
+        settings = self._settings
+        message_s = (settings.cell_message_s if is_from_cell else settings.link_message_s) + self._link_s
+        return self.parent_price + settings.compute_price(self.utilization) * message_s
 
     def record_work(self, duration_s: float, now_s: float) -> None:
         self._work_share *= math.exp((self._work_updated_s - now_s) / _MEMORY_S)

@@ -3,6 +3,7 @@
 import math
 from typing import NamedTuple
 
+from ridgemesh.radio.access.cells.load import Activity
 from ridgemesh.radio.access.cells.packets import fill_frame, measure_bytes
 from ridgemesh.radio.access.cells.plan import CHILD_COUNT_MAX, RelayPlan
 from ridgemesh.radio.access.cells.station import Station, measure_beacon_bytes
@@ -123,7 +124,7 @@ class Poller:
 
     def _handle_timeout(self, child: _Child, now_s: float) -> _Child:
         station = self._station
-        station.load.activity_s["poll_timeout"] += now_s - self._poll_end_s
+        station.load.activity_s[Activity.POLL_TIMEOUT] += now_s - self._poll_end_s
         self._failure_count += 1
         self._awaits_response = False
         self._may_continue = self._failure_count <= _RETRY_COUNT_MAX and child.miss_count < _ABSENT_MISS_COUNT
@@ -201,7 +202,7 @@ class Poller:
         self._children.put_record(
             child._replace(sequence=header.sequence, history=child.history << 1 & HISTORY_MASK)
         )
-        self._record_airtime("poll_payload", POLL_HEADER_BYTES, len(data))
+        self._record_airtime(Activity.POLL_PAYLOAD, POLL_HEADER_BYTES, len(data))
         self._response_timeout_s = timing.latency_max_s + timing.turnaround_s
         self._response_timeout_s += timing.get_airtime_s(RESPONSE_HEADER_BYTES + grant_bytes + 1)
         self._has_beacon, self._awaits_response, self.timer_s = beacon is not None, True, math.inf
@@ -214,9 +215,9 @@ class Poller:
         is_retry = self._failure_count or child.miss_count >= _ABSENT_MISS_COUNT
         return round(demand_bytes * (_RETRY_GRANT_SHARE if is_retry else 1))
 
-    def _record_airtime(self, activity: str, header_bytes: int, frame_bytes: int) -> None:
+    def _record_airtime(self, activity: Activity, header_bytes: int, frame_bytes: int) -> None:
         activity_s, get_airtime_s = self._station.load.activity_s, self._station.timing.get_airtime_s
-        activity_s["link_headers"] += get_airtime_s(header_bytes)
+        activity_s[Activity.LINK_HEADERS] += get_airtime_s(header_bytes)
         activity_s[activity] += get_airtime_s(frame_bytes) - get_airtime_s(header_bytes)
 
     def handle_frame_end(self, now_s: float) -> None:
@@ -246,9 +247,9 @@ class Poller:
             child = child._replace(
                 mean_response_bytes=mean_bytes, needs_beacon=child.needs_beacon and not self._has_beacon
             )
-            self._record_airtime("response_payload", RESPONSE_HEADER_BYTES, frame_bytes)
+            self._record_airtime(Activity.RESPONSE_PAYLOAD, RESPONSE_HEADER_BYTES, frame_bytes)
             airtime_s = station.timing.get_airtime_s(frame_bytes)
-            station.load.activity_s["turnaround"] += now_s - self._poll_end_s - airtime_s
+            station.load.activity_s[Activity.TURNAROUND] += now_s - self._poll_end_s - airtime_s
             self._may_continue &= self._has_backlog or header.backlog_bytes > 0
             self._awaits_response, self.timer_s = False, now_s
         self._children.put_record(child)

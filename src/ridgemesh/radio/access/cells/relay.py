@@ -3,6 +3,7 @@
 from typing import Any
 
 from ridgemesh.radio.access.cells.congestion import CellCongestionControl
+from ridgemesh.radio.access.cells.load import Activity
 from ridgemesh.radio.access.cells.plan import PLAN_BYTES_MAX, RelayPlan, encode_relay_plan, parse_relay_plan
 from ridgemesh.radio.access.cells.schedule import RelaySchedule
 from ridgemesh.radio.access.cells.station import Station
@@ -18,7 +19,7 @@ _ANNOUNCEMENT_INTERVAL_S = 5.0, 30.0
 class RelayCellAccess(SwitchingAccess):
     def __init__(self, parts: RadioParts, congestion: CellCongestionControl, now_s: float) -> None:
         super().__init__(parts, congestion, now_s)
-        self._station = Station(parts, self._modem, self._settings)
+        self._station = Station(parts, self._modem)
         self._schedule = RelaySchedule(self._station)
         self._plan_buffer = parts.context.arena.allocate_buffer("cell_plan", PLAN_BYTES_MAX)
         self._plan_bytes = 0
@@ -74,6 +75,6 @@ class RelayCellAccess(SwitchingAccess):
         status["cell"] |= {
             "utilization": round(load.utilization, 2),
             "price": round(load.cell_price, 2),
-            "activity_s": {name: round(duration_s, 1) for name, duration_s in load.activity_s.items()},
+            "activity_s": {item.name.lower(): round(load.activity_s[item], 1) for item in Activity},
         }
         return status

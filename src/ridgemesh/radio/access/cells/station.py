@@ -8,7 +8,6 @@ from ridgemesh.radio.access.cells.packets import Candidate, create_candidate
 from ridgemesh.radio.access.cells.timing import SlotTiming
 from ridgemesh.radio.access.interface import RadioParts
 from ridgemesh.radio.link.queue import EntryState, QueueEntry
-from ridgemesh.radio.planning.costs import PlannerSettings
 from ridgemesh.radio.routing.relay import RelayRouter
 from ridgemesh.radio.wire.cell_headers import RelayHeader
 from ridgemesh.radio.wire.frame import UNKNOWN_SEQUENCE, Frame
@@ -25,13 +24,13 @@ def measure_beacon_bytes(beacon: Beacon | None) -> int:
 
 
 class Station:
-    def __init__(self, parts: RadioParts, modem: TunedModem, settings: PlannerSettings) -> None:
+    def __init__(self, parts: RadioParts, modem: TunedModem) -> None:
         assert isinstance(parts.router, RelayRouter)
         self.context, self.link, self.router = parts.context, parts.link, parts.router
         self.forwarder, self.transceiver = parts.forwarder, parts.transceiver
         self.modem = modem
         self.timing = SlotTiming(parts.context.parameters)
-        self.load = CellLoad(settings)
+        self.load = CellLoad(parts.context.parameters)
 
     def list_candidates(self, entries: list[QueueEntry], now_s: float) -> list[Candidate]:
         return sorted(create_candidate(self.context, self.link, entry, now_s) for entry in entries)

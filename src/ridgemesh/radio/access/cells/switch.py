@@ -9,7 +9,6 @@ from ridgemesh.radio.access.cells.congestion import CellCongestionControl
 from ridgemesh.radio.access.cells.modem import TunedModem
 from ridgemesh.radio.access.contention import ContentionAccess
 from ridgemesh.radio.access.interface import RadioParts
-from ridgemesh.radio.planning.costs import create_planner_settings
 from ridgemesh.radio.wire.frame import Frame
 
 FREQUENCY_COUNT_MIN = 3
@@ -32,7 +31,6 @@ class SwitchingAccess(ABC):
     def __init__(self, parts: RadioParts, congestion: CellCongestionControl, now_s: float) -> None:
         parameters = parts.context.parameters
         self._parts, self._congestion = parts, congestion
-        self._settings = create_planner_settings(parameters, parameters.frequency_count)
         self._modem = TunedModem(parts.port, parameters)
         self._contention = ContentionAccess(parts._replace(port=self._modem), congestion, now_s)
         self._switch_due_s = math.inf

@@ -2,6 +2,7 @@
 
 import math
 
+from ridgemesh.radio.access.cells.load import Activity
 from ridgemesh.radio.access.cells.packets import fill_frame, measure_bytes
 from ridgemesh.radio.access.cells.plan import RelayPlan
 from ridgemesh.radio.access.cells.polls import HISTORY_MASK, LINK_TIMEOUT_S, split_entries
@@ -97,7 +98,7 @@ class Visitor:
             return self._send_response(poll, now_s)
         station = self._station
         duration_s = now_s - self._started_s + station.timing.retune_s
-        station.load.activity_s["visit"] += duration_s
+        station.load.activity_s[Activity.VISIT] += duration_s
         station.load.record_work(duration_s, now_s)
         self.miss_count += self._polled_s < self._started_s
         self.is_visiting, self.timer_s = False, math.inf

@@ -4,6 +4,7 @@ import math
 from typing import NamedTuple
 
 from ridgemesh.core.radio_packet import NEARBY_ADDRESS
+from ridgemesh.radio.access.cells.load import Activity
 from ridgemesh.radio.access.cells.packets import Candidate, estimate_answer_bytes, measure_bytes
 from ridgemesh.radio.access.cells.station import Station, measure_beacon_bytes
 from ridgemesh.radio.access.cells.timing import CELL_HEADER_BYTES, SLOT_HEADER_BYTES, SlotTiming
@@ -260,11 +261,11 @@ class CellServer:
             now_s,
         )
         activity_s, header_s = station.load.activity_s, timing.get_airtime_s(size_bytes - payload_bytes)
-        activity_s["cell_payload"] += airtime_s - header_s
-        activity_s["cell_headers"] += header_s
-        activity_s["turnaround"] += timing.turnaround_s
-        activity_s["granted_slots"] += granted_s
-        activity_s["access_slots"] += access_s
+        activity_s[Activity.CELL_PAYLOAD] += airtime_s - header_s
+        activity_s[Activity.CELL_HEADERS] += header_s
+        activity_s[Activity.TURNAROUND] += timing.turnaround_s
+        activity_s[Activity.GRANTED_SLOTS] += granted_s
+        activity_s[Activity.ACCESS_SLOTS] += access_s
         station.load.record_work(airtime_s - timing.get_airtime_s(CELL_HEADER_BYTES) + granted_s, now_s)
 
     def receive_slot(self, frame: Frame, header: SlotHeader, margin_db: float | None, now_s: float) -> None:
