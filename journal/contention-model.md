@@ -3,7 +3,7 @@
 ## Problem
 
 The field capacity of 8669a8f is 2,000-2,500 messages/h. The collective needs 4,000, and the aim of this study was 6,000.
-One simulated district takes minutes, which is too slow to compare many designs. `benchmarks/contention_study/` models
+One simulated district takes minutes, which is too slow to compare many designs. `benchmarks/studies/contention/` models
 frames, fading, collisions, acknowledgements and queues, and runs a district in a second.
 
 **The model reaches about 4,200/h, up from 3,950/h. Nothing that a node can do from frames alone came near 6,000/h.**

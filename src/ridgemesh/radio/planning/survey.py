@@ -1,9 +1,13 @@
 """The planner's input: the levels at which relays heard other radios."""
 
 from collections.abc import Mapping
+from random import Random
 from typing import NamedTuple
 
 Levels = Mapping[int, Mapping[int, float]]
+
+_CELL_LEVEL_DB, _CELL_LEVEL_MIN_DB = 18.0, 8.0
+_MAST_GAIN_DB, _SPREAD_DB = 9.0, 6.0
 
 
 class Survey(NamedTuple):
@@ -20,3 +24,23 @@ class Survey(NamedTuple):
             for peer, level_db in sorted(self.relay_levels_db[relay].items())
             if relay in self.relay_levels_db.get(peer, ())
         }
+
+
+def estimate_handheld_levels(
+    relay_levels_db: Levels, handheld_counts: Mapping[int, int], random: Random
+) -> Levels:
+    """Draw levels for `handheld_counts[relay]` handhelds in each cell. Their keys are negative.
+
+    A handheld hears the neighbors of its relay as that relay does, less a mast's gain, and with a spread.
+    """
+    handhelds = []
+    for relay, count in sorted(handheld_counts.items()):
+        for _ in range(count):
+            own_db = max(random.gauss(_CELL_LEVEL_DB, _SPREAD_DB), _CELL_LEVEL_MIN_DB)
+            levels_db = {
+                peer: min(level_db, own_db)
+                for peer, peer_db in sorted(relay_levels_db[relay].items())
+                if (level_db := random.gauss(peer_db - _MAST_GAIN_DB, _SPREAD_DB)) >= 0
+            }
+            handhelds.append(levels_db | {relay: own_db})
+    return {-number: levels_db for number, levels_db in enumerate(handhelds, 1)}
