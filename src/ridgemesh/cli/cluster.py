@@ -1,5 +1,6 @@
 """`ridgemesh cluster`."""
 
+from dataclasses import replace
 from pathlib import Path
 from typing import TYPE_CHECKING
 
@@ -59,6 +60,7 @@ def command(
     scenario_path: Path,
     as_json: bool,
     trace_path: Path | None,
+    has_breakdown: bool,
     is_plain_tnc: bool,
     modem: str | None,
     frequency_count: int | None,
@@ -79,7 +81,8 @@ def command(
 
     _check_shard_options(shard_index, shard_count, controller, hubs)
     hub_addresses = [parse_tcp_address(hub) for hub in hubs]
-    scenario = configure_radio(load_scenario(scenario_path, modem), is_plain_tnc, frequency_count)
+    scenario = replace(load_scenario(scenario_path, modem), has_breakdown=has_breakdown)
+    scenario = configure_radio(scenario, is_plain_tnc, frequency_count)
     if scenario.has_given_plan:
         raise click.UsageError("only `ridgemesh sim` can replay a scenario with given_plan")
     check_output_paths([scenario_path], [trace_path])

@@ -7,10 +7,12 @@ from typing import Any
 
 import click
 
+from ridgemesh.testbed.report.breakdown import format_breakdown
 from ridgemesh.testbed.report.summary import format_times
 
 _PRINTED_VIOLATION_COUNT_MAX = 20
 _PRINTED_RADIO_COUNT = 3
+_HEADING_WIDTH = 26
 _ROLE_FORMAT = (
     "transmits {transmit_s_per_hour[median]:.0f} s/h (at most {transmit_s_per_hour[max]:.0f}); "
     "battery {battery_life_h[median]:.0f} h (at least {battery_life_h[min]:.0f}) from "
@@ -47,8 +49,12 @@ def format_report(report: dict[str, Any]) -> str:
     if "plan" in report:
         rows["plan"] = report["plan"]
     rows |= {name: str(report[name]) for name in ("max_duty_cycle", "peak_state_bytes", "watchdog_resets")}
+    rows |= format_breakdown(report["breakdown"]) if "breakdown" in report else {}
     rows["violations"] = str(len(report["violations"]))
-    lines = [f"{name:<26}{value}" for name, value in rows.items()]
+    lines = [
+        name.ljust(_HEADING_WIDTH) + value.replace("\n", "\n" + " " * _HEADING_WIDTH)
+        for name, value in rows.items()
+    ]
     lines += map(
         "  {promise} at {at_s} s, {node}: {detail}".format_map,
         report["violations"][:_PRINTED_VIOLATION_COUNT_MAX],

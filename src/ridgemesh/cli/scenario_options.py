@@ -42,6 +42,7 @@ _REPLAY_PARAMETERS = (
     scenario_argument,
     click.option("--json", "as_json", is_flag=True, help="Print the report as JSON."),
     click.option("--trace", "trace_path", type=OUTPUT_FILE, help="Write a JSON Lines trace."),
+    click.option("--breakdown", "has_breakdown", is_flag=True, help="Report where the time to proof goes."),
     click.option("--plain-tnc", "is_plain_tnc", is_flag=True, help="Modems send no READY or signal reports."),
     click.option(
         "--modem",

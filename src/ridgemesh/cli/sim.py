@@ -51,6 +51,7 @@ def command(
     scenario_path: Path,
     as_json: bool,
     trace_path: Path | None,
+    has_breakdown: bool,
     is_plain_tnc: bool,
     modem: str | None,
     frequency_count: int | None,
@@ -64,7 +65,7 @@ def command(
     """
     from ridgemesh.testbed.sim.simulator import Simulator
 
-    scenario = replace(load_scenario(scenario_path, modem), batteries=batteries)
+    scenario = replace(load_scenario(scenario_path, modem), batteries=batteries, has_breakdown=has_breakdown)
     scenario = configure_radio(scenario, is_plain_tnc, frequency_count, duty_cycle)
     check_output_paths([scenario_path], [trace_path, html_path])
     trace_file, html_file = open_output(trace_path), open_output(html_path)

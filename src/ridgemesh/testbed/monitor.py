@@ -45,7 +45,7 @@ class RunMonitor:
             record_transmission=self.recorder.record_transmission,
             record_reception=self.recorder.boundary.record_reception,
             record_discarded_frames=self.recorder.boundary.record_discarded_frames,
-            record_outcomes=self.recorder.airtime.record_frame,
+            record_outcomes=self.recorder.record_outcomes,
             record_signal_reports=self.recorder.record_signal_reports,
             record_tuning=self.recorder.record_tuning,
         )

@@ -18,6 +18,8 @@ from ridgemesh.testbed.checker.context import CheckContext
 from ridgemesh.testbed.checker.messages import MessageChecker, get_shown_id, is_same_content
 from ridgemesh.testbed.checker.state import StateChecker
 from ridgemesh.testbed.report.airtime import RadioTimeCounter
+from ridgemesh.testbed.report.critical_path import MessagePath, PathFinder
+from ridgemesh.testbed.report.sightings import SightingLog
 from ridgemesh.testbed.scenario.district import ScenarioDistrict
 from ridgemesh.testbed.scenario.model import CalloutEvent, Scenario, SendEvent
 from ridgemesh.testbed.scenario.schema import Disk, FaultType
@@ -37,7 +39,10 @@ class Recorder:
         self.utc_origin_s = SIMULATED_UTC_ORIGIN_S
         self._context = CheckContext(scenario, district, scheduler, self.record_violation)
         self.messages = MessageChecker(self._context)
-        self.boundary = BoundaryChecker(self._context)
+        self._sightings = SightingLog(scenario, district.short_addresses)
+        self.boundary = BoundaryChecker(
+            self._context, self._sightings.record_uplink_arrival if scenario.has_breakdown else None
+        )
         routers = scenario.get_names(*ROUTER_ROLES)
         self.airtime = RadioTimeCounter(scenario, {name: district.short_addresses[name] for name in routers})
         self.skipped_events: list[SendEvent] = []
@@ -153,6 +158,13 @@ class Recorder:
             for byte_class, airtime_s in airtimes_s.items():
                 self.class_airtimes_s[byte_class] += airtime_s
 
+    def record_outcomes(
+        self, name: str, frame: bytes, start_s: float, end_s: float, outcomes: dict[str, str]
+    ) -> None:
+        self.airtime.record_frame(name, frame, start_s, end_s, outcomes)
+        if self._scenario.has_breakdown:
+            self._sightings.record_frame(name, frame, start_s, end_s, outcomes)
+
     def record_tuning(self, name: str, frequency: int) -> None:
         self._frequencies[name] = frequency
         self._write_trace(name, "tuned", frequency=frequency)
@@ -203,6 +215,10 @@ class Recorder:
 
     def audit_store(self, name: str, store: MessageStore) -> None:
         self.messages.audit_store(name, store)
+
+    def find_paths(self) -> list[MessagePath]:
+        """Return the critical path of each measured message. This requires the scenario's `has_breakdown`."""
+        return PathFinder(self._context, self._sightings).find_paths(self.messages.records.values())
 
     def check_deadlines(self) -> None:
         self.messages.check_deadlines()

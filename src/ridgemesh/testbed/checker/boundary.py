@@ -4,6 +4,7 @@ Of a frame, the checks read only the sender, the packets and their next hops. Th
 """
 
 from collections import defaultdict, deque
+from collections.abc import Callable
 from contextlib import suppress
 from copy import deepcopy
 from itertools import chain
@@ -45,9 +46,12 @@ class _GatewayObserver:
 
 
 class BoundaryChecker:
-    """Implements `UplinkObserver`."""
+    """Implements `UplinkObserver`. `record_arrival` gets the gateway, packet and time of members' packets."""
 
-    def __init__(self, context: CheckContext) -> None:
+    def __init__(
+        self, context: CheckContext, record_arrival: Callable[[str, Packet, float], None] | None = None
+    ) -> None:
+        self._record_arrival = record_arrival
         self._context = context
         self._channel = MemberChannelDecoder(context.district)
         self._replies = ReplyChecker(context)
@@ -92,6 +96,8 @@ class BoundaryChecker:
                 self._replies.record_outbound_packet(name, packet, decoded)
         else:
             self._shares.record_packet(decoded.member_packet)
+            if decoded.member_packet and self._record_arrival:
+                self._record_arrival(name, decoded.member_packet, self._context.scheduler.now_s)
             self._gateways[name].leaks.record_inbound_packet(packet.destination, decoded)
             if not passed_frames:
                 self._replies.record_inbound_packet(name, packet, decoded)

@@ -12,6 +12,8 @@ from ridgemesh.testbed.checker.messages import MessageHistory
 from ridgemesh.testbed.checker.topology import USABLE_LINK_LOSS_MAX
 from ridgemesh.testbed.recorder import Recorder
 from ridgemesh.testbed.report.battery import summarize_roles
+from ridgemesh.testbed.report.breakdown import summarize_paths
+from ridgemesh.testbed.report.percentiles import compute_percentiles_s
 from ridgemesh.testbed.scenario.model import Scenario, SendEvent
 from ridgemesh.testbed.sim.medium import Medium, index_links
 
@@ -62,23 +64,13 @@ def assign_neighborhoods(scenario: Scenario) -> dict[str, str]:
     }
 
 
-def _compute_percentiles_s(times_s: Sequence[float]) -> dict[str, float | None]:
-    times_s = sorted(times_s)
-
-    def get_percentile_s(percent: int) -> float | None:
-        time_s = times_s[math.ceil(len(times_s) * percent / 100) - 1] if times_s else math.inf
-        return round(time_s, 3) if time_s < math.inf else None
-
-    return {f"p{percent}": get_percentile_s(percent) for percent in (50, 95, 99)}
-
-
 def summarize_times(records: Sequence[MessageHistory]) -> dict[str, Any]:
     times_s = list(map(compute_time_to_proof_s, records))
     return {
         "on_time_share": sum(time_s <= ON_TIME_LIMIT_S for time_s in times_s) / len(times_s)
         if times_s
         else None,
-        "time_to_proof_s": _compute_percentiles_s(times_s),
+        "time_to_proof_s": compute_percentiles_s(times_s),
     }
 
 
@@ -128,7 +120,7 @@ def _summarize_callouts(scenario: Scenario, recorder: Recorder) -> list[dict[str
             "index": index,
             "handhelds": len(copies),
             "delivered": sum(copy.delivered_at_s is not None for copy in copies),
-            "time_to_show_s": _compute_percentiles_s(
+            "time_to_show_s": compute_percentiles_s(
                 [(copy.shown_at_s or math.inf) - copy.event.at_s for copy in copies]
             ),
             "time_to_proof_s": summarize_times(copies)["time_to_proof_s"],
@@ -215,6 +207,7 @@ def create_report(scenario: Scenario, recorder: Recorder, medium: Medium, now_s:
         **_summarize_neighborhoods(scenario, records),
         "late_messages": dict(Counter(name for e in late_events for name in (e.sender, e.recipient))),
         "timeline": create_timeline(scenario, all_records, now_s),
+        **({"breakdown": summarize_paths(recorder.find_paths())} if scenario.has_breakdown else {}),
         "radio_time_s": recorder.airtime.summarize_radios(measured_s),
         "airtime_s": {name: round(airtime_s, 3) for name, airtime_s in recorder.class_airtimes_s.items()},
         "max_duty_cycle": round(busiest_airtime_s / measured_s, 5) if measured_s > 0 else 0,

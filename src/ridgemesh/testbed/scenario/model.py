@@ -117,6 +117,7 @@ class Scenario:
     loss_block_bytes: int | None = None  # A link's loss applies to each block of this size in a frame.
     modem: str | None = None  # A key of `MODEM_CLASSES`, which `radio` then describes.
     uplinks: dict[str, UplinkParameters] = field(default_factory=dict)  # Those that differ from `backbone`.
+    has_breakdown: bool = False  # The report says where the time to proof goes.
     batteries: dict[Role, Battery] = field(default_factory=dict)  # Those that differ from the defaults.
 
     @property
