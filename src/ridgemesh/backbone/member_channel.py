@@ -60,6 +60,7 @@ class MessageType(IntEnum):
     TRACE = 31
     RADIO = 32
     INCIDENT = 48  # Between coordinators. docs/internals/incident-log.md has the layouts.
+    LOG = 49  # The stream log: between coordinators, and between one and a gateway's store.
 
 
 class Message(NamedTuple):

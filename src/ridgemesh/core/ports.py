@@ -159,7 +159,10 @@ class UplinkPort(Protocol):
 
 
 class Flash(Protocol):
-    """`FLASH_SIZE_BYTES` of storage that reads as zeros when new. Failures raise `StorageError`."""
+    """Storage that reads as zeros when new. Failures raise `StorageError`."""
+
+    @property
+    def size_bytes(self) -> int: ...
 
     def read(self, offset: int, size_bytes: int) -> bytes: ...
 

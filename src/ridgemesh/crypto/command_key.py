@@ -59,16 +59,22 @@ def unwrap_command_keys(
     identity: Identity, short_address: int, authority_public_key: bytes, records: Iterable[CommandKeyRecord]
 ) -> list[X25519PrivateKey]:
     """Return the accepted private keys of the coordinator at `short_address`, newest first."""
+    seeds = unwrap_command_seeds(identity, short_address, authority_public_key, records)
+    return list(map(_derive_private_key, seeds[:ACCEPTED_GENERATION_COUNT]))
+
+
+def unwrap_command_seeds(
+    identity: Identity, short_address: int, authority_public_key: bytes, records: Iterable[CommandKeyRecord]
+) -> list[bytes]:
+    """Return the seed of each generation up to the newest that the coordinator was granted, newest first."""
     granted = (record for record in records if short_address in record.grants)
     record = max(granted, key=lambda record: record.generation, default=None)
     if record is None:
         return []
-    seed = _mask_seed(record.grants[short_address], identity, authority_public_key, record.generation)
-    keys = []
-    for _ in range(min(record.generation + 1, ACCEPTED_GENERATION_COUNT)):
-        keys.append(_derive_private_key(seed))
-        seed = _derive_earlier_seed(seed)
-    return keys
+    seeds = [_mask_seed(record.grants[short_address], identity, authority_public_key, record.generation)]
+    for _ in range(record.generation):
+        seeds.append(_derive_earlier_seed(seeds[-1]))
+    return seeds
 
 
 def _mask_seed(seed: bytes, identity: Identity, peer_public_key: bytes, generation: int) -> bytes:

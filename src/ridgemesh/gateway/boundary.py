@@ -25,6 +25,7 @@ from ridgemesh.gateway.forwarding.aggregation import FIRST_ID_BYTES_MAX, FirstId
 from ridgemesh.gateway.forwarding.backlog import RadioBacklog
 from ridgemesh.gateway.forwarding.inbound import InboundForwarder
 from ridgemesh.gateway.forwarding.outbound import OutboundForwarder
+from ridgemesh.gateway.log_store.server import LogServer
 from ridgemesh.gateway.paths.announce_store import AnnounceStore
 from ridgemesh.gateway.paths.state_machine import PathStateMachine
 from ridgemesh.gateway.peers.attachments import Attachments
@@ -38,6 +39,7 @@ from ridgemesh.gateway.peers.messages import (
     parse_attachment_batch,
     parse_delivery,
 )
+from ridgemesh.gateway.peers.owners import OwnerTable
 from ridgemesh.gateway.peers.replication import Replicator
 from ridgemesh.gateway.peers.routing import DeliveryRouter
 from ridgemesh.gateway.ports import NodePort
@@ -88,6 +90,7 @@ class Boundary:
         node: NodePort,
         random: Random,
         now_s: float,
+        log_flash: Flash | None = None,
     ) -> None:
         self.phase = Phase.OFFLINE
         self._node = node
@@ -110,7 +113,9 @@ class Boundary:
             is_paced=True,
             handle_loss=self._handle_loss,
         )
-        self._create_whitelist(arena, short_address, radio_bytes, now_s)
+        self._create_whitelist(
+            arena, short_address, radio_bytes + OwnerTable.STATE_BYTES * bool(log_flash), now_s
+        )
         remote_table = self.whitelist.tables[EntryKind.REMOTE]
         windows = borrow_window_cache(remote_table, len(remote_table.rows) - _CACHE_BYTES)
         self.channel = PeerChannel(
@@ -119,6 +124,7 @@ class Boundary:
         self._replicator = Replicator(arena, self.channel, self._journal, self.whitelist)
         self._pacer = AnnouncePacer(self._session, self.channel, now_s)
         self._alerts = AlertCache(flash, self._journal, self.channel)
+        self._log = LogServer(arena, log_flash, self.channel, uplink, random) if log_flash else None
         self._create_forwarders(arena, radio_parameters, now_s)
 
     def _create_whitelist(self, arena: Arena, short_address: int, radio_bytes: int, now_s: float) -> None:
@@ -147,7 +153,7 @@ class Boundary:
         aggregator = ProofAggregator(channel.roster, attachments, first_ids, radio_parameters.mtu_bytes)
         backlog = self.backlog = RadioBacklog(arena, attachments, radio_parameters)
         router = self._router = DeliveryRouter(
-            arena, channel, attachments, backlog, cache, hold_queue, aggregator, random
+            arena, channel, attachments, backlog, cache, hold_queue, aggregator, random, self._log
         )
         paths = self._paths = PathStateMachine(
             whitelist,
@@ -252,6 +258,7 @@ class Boundary:
                 "other_version_packets": self.channel.other_version_count,
             },
             "whitelist": self.whitelist.get_status(),
+            **({"log_store": self._log.store.get_status()} if self._log else {}),
             "outbound": {
                 "forwarded": self._outbound.forwarded_count,
                 "refused": self._outbound.refused_count,
@@ -401,6 +408,8 @@ class Boundary:
             channel.send_message(
                 sender.short_address, MessageType.MESH_TIME, MESH_TIME_ANSWER.pack(*fields), now_s
             )
+        elif message_type == MessageType.LOG and sender.role is Role.COORDINATOR and self._log:
+            self._log.receive_datagram(sender.short_address, content, now_s)
         elif message_type == MessageType.ALERT_COPY and sender.role is Role.COORDINATOR:
             with self._count_storage_errors():
                 self._alerts.receive_message(sender.short_address, content, now_s)

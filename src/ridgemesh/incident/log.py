@@ -502,6 +502,10 @@ def _create_events(messages: Sequence[_Message]) -> list[MessageEvent]:
     ]
 
 
+def compute_entry_key(body: bytes) -> bytes:
+    return _parse_row(body)[1]
+
+
 def _parse_any_entry(body: bytes) -> LogEntry | OpaqueEntry:
     try:
         return parse_entry(body)

@@ -13,6 +13,10 @@ from ridgemesh.messaging.model import COMMAND_RECIPIENT
 
 _MESSAGE_TYPE, _OUTCOME_TYPE, _CONTACT_TYPE, _INCIDENT_TYPE, _ARCHIVED_TYPE, _ORDER_TYPE = range(6)
 _RECEPTION_TYPE = 6
+# The entries of any other type are state, which every checkpoint includes.
+HISTORY_TYPES = bytes(
+    [_MESSAGE_TYPE, _OUTCOME_TYPE, _CONTACT_TYPE, _ARCHIVED_TYPE, _ORDER_TYPE, _RECEPTION_TYPE]
+)
 _KEY_BYTES = 16
 _TIME_S_MAX = 2**33
 

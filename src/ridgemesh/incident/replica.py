@@ -9,11 +9,8 @@ announcement that only repeats others' entries waits longer. journal/incident-lo
 import math
 from collections import deque
 from collections.abc import Callable, Mapping
-from contextlib import AbstractContextManager
-from enum import StrEnum
 from typing import Any
 
-from ridgemesh.core.errors import MalformedPacketError, StorageError
 from ridgemesh.crypto.roster import Member, Role
 from ridgemesh.incident.commits import CommitTracker
 from ridgemesh.incident.leases import CLOCK_TOLERANCE_S, Leases, get_outbox_lease_id
@@ -34,6 +31,7 @@ from ridgemesh.incident.messages import (
     parse_message,
 )
 from ridgemesh.incident.messenger import IncidentMessenger
+from ridgemesh.incident.replica_state import ErrorRecorder, ReplicaState
 from ridgemesh.incident.transfer import DIGEST_DISTANCES, BatchFetcher, BatchServer
 from ridgemesh.messaging.store.log_rows import PEER_ROUND_TRIP_COUNTER, save_peer_round_trip
 
@@ -61,23 +59,6 @@ _SLOW_REPLY_TIMEOUT_S_MAX = 45.0
 _PEER_ROUND_TRIP_COUNT = 4
 _FIRST_REPLY_TIME_S_MAX = 32.0  # With a round trip of 10 s.
 _FIRST_REPLY_WAIT_S_MAX = 2 * _FIRST_REPLY_TIME_S_MAX  # In all, while the uplink keeps reconnecting.
-
-
-class ReplicaState(StrEnum):
-    CATCHING_UP = "catching_up"
-    CURRENT = "current"
-    ALONE = "alone"  # No other coordinator answers, so the log may lack entries.
-
-
-class _ErrorRecorder(AbstractContextManager[Any]):
-    """Abandons a step that fails. A timeout or the next announcement repeats it."""
-
-    last_error: str | None = None
-
-    def __exit__(self, error_type: object, error: BaseException | None, traceback: object) -> bool:
-        if is_expected := isinstance(error, (MalformedPacketError, StorageError)):
-            self.last_error = str(error)
-        return is_expected
 
 
 class Replica:
@@ -116,7 +97,7 @@ class Replica:
         # Saved entries, which concurrent announcements repeat.
         self._recent_bodies: deque[bytes] = deque(maxlen=_RECENT_BODY_COUNT)
         self._announce_at_s = math.inf
-        self._errors = _ErrorRecorder()
+        self._errors = ErrorRecorder()
         self._ready_at_s = self._first_reply_deadline_s = self._first_reply_limit_s = -math.inf
         self._heard_peers: set[int] = set()  # Since the last registration.
         self._connected_at_s = self._slow_reply_deadline_s = now_s

@@ -1,7 +1,8 @@
 """The coordinator role: a backbone endpoint that is a member of the district."""
 
 import math
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
+from functools import partial
 from typing import Any
 
 from ridgemesh.backbone.member_channel import MemberChannel, Message, MessageType
@@ -9,8 +10,11 @@ from ridgemesh.backbone.pacing import AnnouncePacer
 from ridgemesh.backbone.replay import Rejection
 from ridgemesh.core.arena import Arena
 from ridgemesh.core.errors import InputError
+from ridgemesh.core.ports import UplinkPort
 from ridgemesh.core.radio_packet import RETRY_TIMEOUT_S, Packet, PacketKind
 from ridgemesh.crypto.roster import Role
+from ridgemesh.gateway.log_store.datagrams import encode_datagrams
+from ridgemesh.gateway.log_store.messages import LogMessage
 from ridgemesh.gateway.peers.messages import (
     MEMBER_KINDS,
     MESH_TIME_ANSWER,
@@ -20,12 +24,15 @@ from ridgemesh.gateway.peers.messages import (
 from ridgemesh.incident.alert_backup import AlertBackup
 from ridgemesh.incident.replica import HEARTBEAT_INTERVAL_S, Replica
 from ridgemesh.incident.shared_outbox import OutboxArbiter
+from ridgemesh.incident.streams.arbiter import ArbitratingReplica
 from ridgemesh.node.backbone_endpoint import BackboneEndpointNode
+from ridgemesh.node.command_transport import CommandTransport
 from ridgemesh.node.context import NodeContext
 from ridgemesh.node.endpoint import MESH_READING_INTERVAL_S
 from ridgemesh.node.health.replicator import SNAPSHOT_REQUEST, HealthReplicator
 from ridgemesh.node.health.trace import Tracer
 from ridgemesh.node.member_transport import MemberTransport
+from ridgemesh.node.send_queue import SendQueue
 from ridgemesh.node.updates.backbone_distributor import BackboneDistributor
 from ridgemesh.node.updates.updater import MembershipUpdater
 from ridgemesh.radio.wire.routing_items import MESH_TIME_MAX_S
@@ -36,11 +43,19 @@ _MESH_TIME_DELAY_MAX_S = 15.0
 _OUTAGE_DETECTION_S = 90.0  # A session stays ready for up to this long after the hub has lost its path.
 
 
+def _send_log_message(
+    send_datagram: Callable[[int, bytes, float], None], recipient: int, message: LogMessage, now_s: float
+) -> None:
+    for content in encode_datagrams(message):
+        send_datagram(recipient, content, now_s)
+
+
 class CoordinatorNode(BackboneEndpointNode):
     """Adds the member channel, which carries members' packets, the incident log, health and traces."""
 
     updater: MembershipUpdater
-    replica: Replica
+    replica: Replica | ArbitratingReplica
+    _transport: MemberTransport
 
     def __init__(self, context: NodeContext, now_s: float) -> None:
         arbiter = OutboxArbiter(
@@ -53,33 +68,21 @@ class CoordinatorNode(BackboneEndpointNode):
         membership = context.membership
         assert membership is not None and context.uplink is not None
         roster, short_address = membership.roster, membership.short_address
+        self._send_queue = SendQueue(self._session, context.uplink.is_congested, self._send_log_datagram)
         self._channel = MemberChannel(
             identity=context.identity,
             short_address=short_address,
             roster=roster,
             district_key=membership.district_key,
-            send_packet=self._session.send_packet,
+            send_packet=(self._send_queue if context.has_stream_log else self._session).send_packet,
             random=context.random,
             now_s=now_s,
         )
-        self.replica = Replica(
-            self.messenger,
-            self._send_incident_message,
-            context.uplink.is_congested,
-            lambda: self._session.is_connected and not self._session.is_ready,
-            now_s,
-        )
-        self._alert_backup = AlertBackup(self.messenger, self.replica, self._send_alert_copy, now_s)
-        self._transport = MemberTransport(
-            self._channel,
-            context.random,
-            self.messenger.receive_member_packet,
-            self.messenger.resend_pending,
-            lambda: self.replica.is_joining,
-            self.replica.commits,
-            lambda: self.messenger.store.failure_count,
-            lambda: self._session.is_ready,
-        )
+        self._alert_backup: AlertBackup | None = None
+        if context.has_stream_log:
+            self._create_stream_log(now_s)
+        else:
+            self._create_digest_log(context.uplink, now_s)
         self._attachment_query_due_s = now_s
         self._mesh_query_due_s = math.inf
         self._online_at_s: float | None = None  # The last time at which the session was ready.
@@ -91,6 +94,37 @@ class CoordinatorNode(BackboneEndpointNode):
         self._updates = BackboneDistributor(self.updater, self._session)
         self._channel.set_district_keys(self.updater.list_district_keys())
 
+    def _create_stream_log(self, now_s: float) -> None:
+        self.replica = ArbitratingReplica(
+            self.messenger,
+            self._send_incident_message,
+            partial(_send_log_message, self._send_log_datagram),
+            partial(_send_log_message, self._send_queue.add_bulk_datagram),
+            self._send_queue.is_backlogged,
+            now_s,
+        )
+        self._transport = CommandTransport(self._channel, self._context.random, self.messenger, self.replica)
+
+    def _create_digest_log(self, uplink: UplinkPort, now_s: float) -> None:
+        self.replica = Replica(
+            self.messenger,
+            self._send_incident_message,
+            uplink.is_congested,
+            lambda: self._session.is_connected and not self._session.is_ready,
+            now_s,
+        )
+        self._alert_backup = AlertBackup(self.messenger, self.replica, self._send_alert_copy, now_s)
+        self._transport = MemberTransport(
+            self._channel,
+            self._context.random,
+            self.messenger.receive_member_packet,
+            self.messenger.resend_pending,
+            lambda: self.replica.is_joining,
+            self.replica.commits,
+            lambda: self.messenger.store.failure_count,
+            lambda: self._session.is_ready,
+        )
+
     def handle_uplink_connected(self, now_s: float) -> None:
         self.replica.handle_uplink_connected(now_s)
         super().handle_uplink_connected(now_s)
@@ -99,7 +133,10 @@ class CoordinatorNode(BackboneEndpointNode):
         self._channel.set_district_keys(self.updater.list_district_keys())
         self._updates.handle_membership_change(now_s)
         self.messenger.handle_roster_change(now_s)
-        self._alert_backup.handle_membership_change(now_s)
+        if isinstance(self.replica, ArbitratingReplica):
+            self.replica.handle_membership_change(now_s)
+        if self._alert_backup:
+            self._alert_backup.handle_membership_change(now_s)
 
     def handle_alert_change(self, now_s: float) -> None:
         self._updates.send_alerts(now_s)
@@ -110,8 +147,9 @@ class CoordinatorNode(BackboneEndpointNode):
             self._pacer.get_timer(),
             self._mesh_query_due_s,
             self.replica.get_timer(),
-            self._alert_backup.get_timer(),
-            self._transport.dispatcher.timer_s,
+            self._alert_backup.get_timer() if self._alert_backup else math.inf,
+            self._transport.timer_s,
+            self._send_queue.timer_s,
             self.updater.timer_s,
             self._updates.timer_s,
         )
@@ -124,12 +162,13 @@ class CoordinatorNode(BackboneEndpointNode):
         if now_s >= self._mesh_query_due_s:
             self._query_mesh_time(now_s)
         self.replica.handle_timer(now_s)
-        self._alert_backup.handle_timer(now_s)
-        self._transport.release_replies(now_s)
-        self._transport.dispatcher.handle_timer(now_s)
+        if self._alert_backup:
+            self._alert_backup.handle_timer(now_s)
+        self._transport.handle_timer(now_s)
         self.updater.handle_timer(now_s)
         self._updates.handle_timer(now_s)
         self.messenger.handle_timer(now_s)
+        self._send_queue.handle_timer(now_s)
         if (
             self.messenger.needs_attachments
             and self._session.is_ready
@@ -191,7 +230,8 @@ class CoordinatorNode(BackboneEndpointNode):
         self._online_at_s = now_s
         self.replica.handle_uplink_ready(now_s)
         self._transport.recall_replies(now_s)
-        self._alert_backup.handle_uplink_ready(now_s)
+        if self._alert_backup:
+            self._alert_backup.handle_uplink_ready(now_s)
 
     def _acquire_outbox_lease(self, author: bytes, clocks_s: Mapping[float, float], now_s: float) -> bool:
         return self.replica.acquire_outbox_lease(author, clocks_s, now_s)
@@ -227,6 +267,9 @@ class CoordinatorNode(BackboneEndpointNode):
     def _send_incident_message(self, coordinator: int, message: bytes, now_s: float) -> None:
         self._channel.send_message(coordinator, MessageType.INCIDENT, message, now_s)
 
+    def _send_log_datagram(self, recipient: int, content: bytes, now_s: float) -> None:
+        self._channel.send_message(recipient, MessageType.LOG, content, now_s)
+
     def _record_peer(self, address: bytes, now_s: float) -> None:
         """No gateway lists a coordinator, so its traffic for the incident log shows that it is on."""
         if now_s - self._peer_times_s.get(address, -math.inf) > _PEER_SILENCE_S:
@@ -258,6 +301,16 @@ class CoordinatorNode(BackboneEndpointNode):
             if message.message_type != MessageType.MESH_TIME:
                 self._query_mesh_time(now_s)
 
+    def _receive_log_datagram(self, message: Message, now_s: float) -> None:
+        replica, (sender, message_type, content) = self.replica, message
+        if sender.role is Role.COORDINATOR:
+            self._record_peer(sender.address, now_s)
+        if isinstance(replica, ArbitratingReplica) and message_type == MessageType.INCIDENT:
+            replica.receive_claim(sender, content, now_s)
+        elif isinstance(replica, ArbitratingReplica) or message_type == MessageType.INCIDENT:
+            replica.receive_datagram(sender, content, now_s)
+        self._transport.release_replies(now_s)
+
     def _receive_message(self, message: Message, now_s: float) -> None:
         self._record_first_gateway(message, now_s)
         if message.message_type == MessageType.HEALTH:
@@ -265,16 +318,18 @@ class CoordinatorNode(BackboneEndpointNode):
                 self._channel.send_message(message.sender.short_address, MessageType.HEALTH, reply, now_s)
         elif message.message_type == MessageType.TRACE and message.sender.role is Role.GATEWAY:
             self._tracer.receive_result(message.sender.short_address, message.content, now_s)
-        elif message.message_type == MessageType.ALERT_COPY and message.sender.role is Role.GATEWAY:
+        elif (
+            message.message_type == MessageType.ALERT_COPY
+            and message.sender.role is Role.GATEWAY
+            and self._alert_backup
+        ):
             self._alert_backup.receive_copy(message.content)
         elif message.message_type == MessageType.MESH_TIME and message.sender.role is Role.GATEWAY:
             self._receive_mesh_time(message.content, now_s)
         elif message.message_type == MessageType.GROUP and message.sender.role is Role.GATEWAY:
             self.messenger.broadcasts.receive_presence_query(message.content, now_s)
-        elif message.message_type == MessageType.INCIDENT:
-            self._record_peer(message.sender.address, now_s)
-            self.replica.receive_datagram(message.sender, message.content, now_s)
-            self._transport.release_replies(now_s)
+        elif message.message_type in (MessageType.INCIDENT, MessageType.LOG):
+            self._receive_log_datagram(message, now_s)
         elif message.message_type == MessageType.ANNOUNCE_SLOT:
             self._pacer.receive_message(message.sender.short_address, message.content, now_s)
         elif message.message_type != MessageType.DELIVERY or self._session.is_ready:

@@ -10,6 +10,7 @@ if TYPE_CHECKING:
     from ridgemesh.incident.messenger import IncidentMessenger
     from ridgemesh.incident.replica import Replica
     from ridgemesh.incident.shared_outbox import OutboxArbiter
+    from ridgemesh.incident.streams.arbiter import ArbitratingReplica
     from ridgemesh.messaging.model import MessageEvent
     from ridgemesh.messaging.network import NetworkProfile, PacketNetwork
 
@@ -20,7 +21,7 @@ class EndpointNode(Node):
     """A handheld, coordinator or outsider. A call to `messenger` counts as a call to the node."""
 
     messenger: "IncidentMessenger"
-    replica: "Replica | None" = None  # Only a coordinator has one.
+    replica: "Replica | ArbitratingReplica | None" = None  # Only a coordinator has one.
 
     def take_events(self) -> "list[MessageEvent]":
         return self.messenger.take_events()

@@ -39,6 +39,7 @@ class GatewayNode(RouterNode):
             radio_parameters=context.radio_parameters,
             uplink=context.uplink,
             flash=context.flash,
+            log_flash=context.log_flash,
             read_presigned_announces=context.read_presigned_announces,
             arena=self.arena,
             node=self,

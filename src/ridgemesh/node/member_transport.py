@@ -26,13 +26,13 @@ from ridgemesh.gateway.peers.messages import (
 from ridgemesh.incident.commits import CommitTracker
 
 # A gateway transmits the first reply to a message for command. The delay gives each retry another winner.
-_COMMAND_REPLY_DELAY_MAX_S = 0.5
+COMMAND_REPLY_DELAY_MAX_S = 0.5
 # An older reply would repeat, on the radio, that of the coordinator from which this one has caught up.
 _HELD_REPLY_AGE_S_MAX = 5.0
 _HELD_REPLY_COUNT_MAX = 256
 _CROSSING_TIME_S = 2.0  # A younger message has crossed the batch, and is in that gateway's radio queue.
 _RECENT_MESSAGE_COUNT_MAX = 1024
-_DELIVERY_ID_COUNT_MAX = 4096
+DELIVERY_ID_COUNT_MAX = 4096
 _RECALLED_KEY_COUNT_MAX = 4096
 _ANSWER_TIMEOUT_S = 30.0  # Of a query for attachments, on the slowest supported uplink.
 _ANSWERED_AGE_S_MIN = 2 * RECENT_OBSERVATION_S  # An answer states no lower age.
@@ -79,6 +79,14 @@ class MemberTransport:
         self._command_delivery: Delivery | None = None  # While `receive_packet` handles one.
         self._missed_age_s, self._answer_deadline_s = 0.0, -math.inf  # Of the query after an outage.
 
+    @property
+    def timer_s(self) -> float:
+        return self.dispatcher.timer_s
+
+    def handle_timer(self, now_s: float) -> None:
+        self.release_replies(now_s)
+        self.dispatcher.handle_timer(now_s)
+
     def query_missed_attachments(self, outage_start_s: float, now_s: float) -> None:
         """Ask which handhelds the gateways have heard since `outage_start_s`. They report each only once."""
         if now_s < self._answer_deadline_s:  # The last answers may have been lost too.
@@ -99,7 +107,7 @@ class MemberTransport:
         if request is None or request.packet.source != packet.destination:
             self.dispatcher.send_packet(packet, now_s)
             return
-        due_s = now_s + self._random.uniform(0, _COMMAND_REPLY_DELAY_MAX_S)
+        due_s = now_s + self._random.uniform(0, COMMAND_REPLY_DELAY_MAX_S)
         delivery_id = request.delivery_id ^ packet.kind  # A fragment status must not displace a proof.
         keys = self._commits.track_entries(now_s) if self._commits else []
         self._unreplicated_replies.append(
@@ -176,7 +184,7 @@ class MemberTransport:
                 self._command_delivery = None
             if self._count_storage_failures() != failure_count:
                 return  # The sender then repeats it, also to a coordinator that is still connecting.
-            insert_bounded(self._delivery_ids, (sender, delivery.delivery_id), None, _DELIVERY_ID_COUNT_MAX)
+            insert_bounded(self._delivery_ids, (sender, delivery.delivery_id), None, DELIVERY_ID_COUNT_MAX)
         result = DeliveryResult(delivery.delivery_id, packet.destination, Result.ACCEPTED).encode()
         channel.send_message(sender, MessageType.DELIVERY_RESULT, result, now_s)
 

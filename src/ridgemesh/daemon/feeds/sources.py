@@ -7,6 +7,7 @@ from hashlib import sha256
 from ridgemesh.crypto.roster import Member, Role
 from ridgemesh.incident.messages import ForwardedFix
 from ridgemesh.incident.replica import Replica
+from ridgemesh.incident.streams.arbiter import ArbitratingReplica
 from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.store.positions import (
     Position,
@@ -23,7 +24,9 @@ class FeedArbiter:
     """Decides whether this node forwards the items that every coordinator has."""
 
     def __init__(
-        self, replica: Replica | None = None, get_time_s: Callable[[], float] = time.monotonic
+        self,
+        replica: Replica | ArbitratingReplica | None = None,
+        get_time_s: Callable[[], float] = time.monotonic,
     ) -> None:
         self._replica = replica
         self._get_time_s = get_time_s
@@ -42,7 +45,7 @@ class FeedArbiter:
             return True
         return replica.acquire_lease(sha256(server_name.encode()).digest(), self._get_time_s(), is_working)
 
-    def _is_starting(self, replica: Replica) -> bool:
+    def _is_starting(self, replica: Replica | ArbitratingReplica) -> bool:
         """A slow peer is awaited only once, because a flapping uplink would renew that wait without end."""
         now_s = self._get_time_s()
         if not replica.is_log_incomplete(now_s):

@@ -6,7 +6,7 @@ the packet itself is the query: every gateway gets it, and the one that serves t
 
 import math
 from collections.abc import Callable, Container
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from random import Random
 from typing import Protocol
 
@@ -15,12 +15,14 @@ from ridgemesh.core.payloads import COMMAND_ADDRESS
 from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.crypto.roster import Role
 from ridgemesh.gateway.peers.messages import Delivery, DeliveryFlag, Result, parse_result
+from ridgemesh.gateway.peers.owners import OwnerTable
 
 _TIMEOUT_MIN_S = 1.5  # It doubles with each attempt.
 _TIMEOUT_MAX_S = 12.0
 _HAND_OFF_ATTEMPT_COUNT = 2  # 4.5 s.
 _MESSAGE_ATTEMPT_COUNT = 4  # 22.5 s: it ends before its sender's retry, which would double the airtime.
 _ATTEMPT_COUNT_MAX = 9  # 82.5 s, which covers a gateway's restart.
+_OWNER_ATTEMPT_COUNT = 3  # Later attempts to reach `command` go to several coordinators.
 _COORDINATOR_PENDING_COUNT_MAX = 1024
 
 
@@ -31,6 +33,7 @@ class PendingDelivery:
     attempt_count: int
     flags: int  # Those of the next attempt.
     packet: Packet
+    record: bytes = field(default=b"", kw_only=True)  # Only a coordinator's proof has one.
 
 
 class DeliveryState(Protocol):
@@ -67,7 +70,10 @@ class CoordinatorDeliveryState:
 
 
 class Dispatcher:
-    """Repeats each packet until it is accepted. Before a repetition, it is offered to `deliver_locally`."""
+    """Repeats each packet until it is accepted. Before a repetition, it is offered to `deliver_locally`.
+
+    Without `owners`, every coordinator gets each packet for `command`.
+    """
 
     def __init__(
         self,
@@ -75,7 +81,9 @@ class Dispatcher:
         state: DeliveryState,
         random: Random,
         deliver_locally: Callable[[Packet, float], bool] = lambda packet, now_s: False,
+        owners: OwnerTable | None = None,
     ) -> None:
+        self._owners = owners
         self.timer_s = math.inf
         self._channel = channel
         self._state = state
@@ -99,13 +107,15 @@ class Dispatcher:
 
     def receive_result(self, sender: int, content: bytes, now_s: float) -> None:
         delivery_id, destination, result, retry_delay_s = parse_result(content)
+        if self._owners and destination == COMMAND_ADDRESS:
+            self._owners.record_result(sender, delivery_id, now_s)
         if result != Result.UNKNOWN:
             self.record_serving_gateway(destination, sender)
         elif self._state.get_serving_gateway(destination):
             self._state.set_serving_gateway(destination, 0)
         deliveries = self._state.load_deliveries()
         for pending in [pending for pending in deliveries if pending.delivery_id == delivery_id]:
-            if result == Result.ACCEPTED:
+            if result in (Result.ACCEPTED, Result.UNSTORED):
                 deliveries.remove(pending)
             elif result == Result.BUSY:
                 pending.flags &= ~DeliveryFlag.SEARCH
@@ -114,6 +124,8 @@ class Dispatcher:
                     pending.attempt_count = 0
             else:
                 pending.due_s = now_s
+                if destination == COMMAND_ADDRESS:
+                    pending.attempt_count = max(pending.attempt_count, _OWNER_ATTEMPT_COUNT)
         self._store_deliveries(deliveries)
 
     def repeat_packets(self, destinations: Container[int] | None, now_s: float) -> None:
@@ -165,7 +177,12 @@ class Dispatcher:
 
     def _send_attempt(self, pending: PendingDelivery, now_s: float) -> None:
         channel, destination, flags = self._channel, pending.packet.destination, pending.flags
-        if destination == COMMAND_ADDRESS:
+        timeout_s = min(_TIMEOUT_MIN_S * 2**pending.attempt_count, _TIMEOUT_MAX_S)
+        if destination == COMMAND_ADDRESS and self._owners:
+            recipients, round_trip_timeout_s = self._select_coordinators(self._owners, pending, now_s)
+            timeout_s = max(timeout_s, round_trip_timeout_s)
+            flags = flags & ~DeliveryFlag.SEARCH | DeliveryFlag.SEARCH * (len(recipients) > 1)
+        elif destination == COMMAND_ADDRESS:
             recipients = channel.roster.list_short_addresses(Role.COORDINATOR)
         elif channel.roster.get_role(destination) is Role.COORDINATOR:
             recipients = [destination]
@@ -175,11 +192,25 @@ class Dispatcher:
             recipients = channel.roster.list_short_addresses(Role.GATEWAY)
             # Forwarding only finds a handheld that two gateways have conceded to each other.
             flags |= DeliveryFlag.SEARCH | DeliveryFlag.NO_FORWARDING * (pending.attempt_count != 2)
-        delivery = Delivery(channel.own_short_address, pending.delivery_id, flags, 0, pending.packet)
+        delivery = Delivery(
+            channel.own_short_address, pending.delivery_id, flags, 0, pending.packet, pending.record
+        )
         channel.send_to_members(recipients, MessageType.DELIVERY, delivery.encode(), now_s)
-        pending.due_s = now_s + min(_TIMEOUT_MIN_S * 2**pending.attempt_count, _TIMEOUT_MAX_S)
+        pending.due_s = now_s + timeout_s
         pending.attempt_count += 1
         pending.flags |= DeliveryFlag.SEARCH
+
+    def _select_coordinators(
+        self, owners: OwnerTable, pending: PendingDelivery, now_s: float
+    ) -> tuple[list[int], float]:
+        """Return the recipients of an attempt to reach `command`, and the least timeout for them."""
+        everyone, packet = self._channel.roster.list_short_addresses(Role.COORDINATOR), pending.packet
+        if packet.is_emergency:
+            return everyone, 0
+        if pending.attempt_count >= _OWNER_ATTEMPT_COUNT and (responsive := owners.list_owners(now_s)):
+            return responsive, 0
+        owner = owners.select_owner(packet.source, pending.delivery_id, now_s)
+        return ([owner[0]], owner[1]) if owner else (everyone, 0)
 
     def _store_deliveries(self, deliveries: list[PendingDelivery]) -> None:
         self._state.store_deliveries(deliveries)

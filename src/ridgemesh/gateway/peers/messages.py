@@ -14,9 +14,11 @@ RETRY_DELAY_MAX_S = 255
 MESH_TIME_QUERY = struct.Struct(">d")  # the coordinator's monotonic time
 MESH_TIME_ANSWER = struct.Struct(">d4sd")  # that time, timebase id, mesh time
 
+RECORD_SIZE = struct.Struct(">H")
 _RADIO_PACKET_HEADER = struct.Struct(">BHH?")  # kind, source, destination, is_emergency
 RADIO_PACKET_BYTES_MAX = _RADIO_PACKET_HEADER.size + PAYLOAD_BYTES_MAX
 _DELIVERY_HEADER = struct.Struct(">HIBB")  # The fields of `Delivery` before its packet.
+_RECORD_FLAG = 16  # Only on the wire: a record and its size precede the packet.
 _DELIVERY_RESULT = struct.Struct(">IHBB")
 _BATCH_HEADER = struct.Struct(">?BH")  # The fields of `AttachmentBatch` after its observations.
 _OBSERVATION = struct.Struct(">Hf")
@@ -32,7 +34,8 @@ class DeliveryFlag(IntFlag):
 class Result(IntEnum):
     ACCEPTED = 0
     BUSY = 1  # The sender should try the same gateway again.
-    UNKNOWN = 2  # The sender should try all gateways.
+    UNKNOWN = 2  # The sender should try all gateways, or for `command` all coordinators.
+    UNSTORED = 3  # The gateway cannot store the record, and has therefore dropped the proof.
 
 
 class Delivery(NamedTuple):
@@ -43,9 +46,13 @@ class Delivery(NamedTuple):
     flags: int
     hop_count: int
     packet: Packet
+    record: bytes = b""  # Of the incident log. The gateway stores it before it transmits the packet.
 
     def encode(self) -> bytes:
-        return _DELIVERY_HEADER.pack(*self[:-1]) + encode_radio_packet(self.packet)
+        flags = self.flags | _RECORD_FLAG if self.record else self.flags
+        header = _DELIVERY_HEADER.pack(self.origin, self.delivery_id, flags, self.hop_count)
+        record = self.record and RECORD_SIZE.pack(len(self.record)) + self.record
+        return header + record + encode_radio_packet(self.packet)
 
 
 class DeliveryResult(NamedTuple):
@@ -102,8 +109,13 @@ def parse_result(content: bytes) -> DeliveryResult:
 
 
 def parse_delivery(content: bytes) -> Delivery:
-    packet = parse_radio_packet(content[_DELIVERY_HEADER.size :])
-    return Delivery._make((*_DELIVERY_HEADER.unpack_from(content), packet))
+    origin, delivery_id, flags, hop_count = _DELIVERY_HEADER.unpack_from(content)
+    start = end = _DELIVERY_HEADER.size
+    if flags & _RECORD_FLAG:
+        start += RECORD_SIZE.size
+        end = start + RECORD_SIZE.unpack_from(content, end)[0]
+    packet = parse_radio_packet(content[end:])
+    return Delivery(origin, delivery_id, flags & ~_RECORD_FLAG, hop_count, packet, content[start:end])
 
 
 def encode_radio_packet(packet: Packet) -> bytes:

@@ -10,6 +10,7 @@ from ridgemesh.crypto.proof import parse_signed_share
 from ridgemesh.crypto.roster import Role
 from ridgemesh.gateway.forwarding.aggregation import ProofAggregator
 from ridgemesh.gateway.forwarding.backlog import RadioBacklog
+from ridgemesh.gateway.log_store.server import LogServer
 from ridgemesh.gateway.peers.attachments import Attachments
 from ridgemesh.gateway.peers.channel import PeerChannel
 from ridgemesh.gateway.peers.dispatch import Dispatcher, PendingDelivery
@@ -46,8 +47,12 @@ class DeliveryRouter:
         hold_queue: HoldQueue,
         aggregator: ProofAggregator,
         random: Random,
+        log: LogServer | None,
     ) -> None:
-        self.dispatcher = Dispatcher(channel, self, random, self._transmit_if_attached)
+        self.dispatcher = Dispatcher(
+            channel, self, random, self._transmit_if_attached, log.owners if log else None
+        )
+        self._log = log
         self._channel = channel
         self._attachments = attachments
         self._backlog = backlog
@@ -137,9 +142,18 @@ class DeliveryRouter:
         is_identified = packet.kind == PacketKind.PROOF and len(packet.payload) != BLS_SIGNATURE_BYTES
         if is_identified and not delivery.flags & DeliveryFlag.ALTERNATIVE:
             packet = packet._replace(source=UPLINK_ADDRESS)  # The handheld knows who has to sign it.
-        if delivery.delivery_id not in accepted_ids:
-            is_from_coordinator = self._channel.roster.get_role(delivery.origin) is Role.COORDINATOR
-            if self._backlog.must_defer(packet, is_from_coordinator):
+        is_new = delivery.delivery_id not in accepted_ids
+        is_from_coordinator = self._channel.roster.get_role(delivery.origin) is Role.COORDINATOR
+        is_deferred = is_new and self._backlog.must_defer(packet, is_from_coordinator)
+        if (
+            delivery.record
+            and not is_deferred
+            and not (self._log and self._log.store.store_part(delivery.record))
+        ):
+            self.send_result(delivery, Result.UNSTORED, now_s)
+            return Verdict.ADMITTED
+        if is_new:
+            if is_deferred:
                 is_queued = False
             elif packet.kind == PacketKind.PROOF and (share := parse_signed_share(packet.payload)):
                 is_queued = self._aggregator.send_share(packet.destination, share, packet.is_emergency, now_s)

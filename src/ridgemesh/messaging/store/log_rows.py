@@ -1,9 +1,8 @@
 """The rows of the incident log. A body is opaque here, and is empty once its entry is archived."""
 
 import math
-import sqlite3
-from collections.abc import Iterator, Sequence
-from typing import Literal, NamedTuple
+from collections.abc import Iterable, Iterator, Sequence
+from typing import Any, Literal, NamedTuple
 from zlib import crc32
 
 from ridgemesh.messaging.model import InboxMessage
@@ -49,7 +48,7 @@ def read_head(store: MessageStore) -> LogPosition:
 
 def list_rows(store: MessageStore, after_row_id: int, last_row_id: int) -> list[LogRow]:
     query = "SELECT * FROM incident_log WHERE row_id > ? AND row_id <= ? ORDER BY row_id"
-    return list(map(_parse_row, store.execute_statement(query, after_row_id, last_row_id)))
+    return list(map(parse_row, store.execute_statement(query, after_row_id, last_row_id)))
 
 
 def list_positions(
@@ -65,12 +64,16 @@ def list_bodies(store: MessageStore, keys: Sequence[bytes]) -> list[bytes]:
 
 
 def find_bodies(store: MessageStore, keys: Sequence[bytes]) -> dict[bytes, bytes]:
+    return {row.key: row.body for row in find_rows(store, keys)}
+
+
+def find_rows(store: MessageStore, keys: Sequence[bytes]) -> list[LogRow]:
     rows = []
     for start in range(0, len(keys), _KEY_COUNT_MAX):
         batch = keys[start : start + _KEY_COUNT_MAX]
         query = f"SELECT * FROM incident_log WHERE key IN ({format_placeholders(batch)})"
         rows += store.execute_statement(query, *batch)
-    return {row.key: row.body for row in map(_parse_row, rows)}
+    return list(map(parse_row, rows))
 
 
 def list_undelivered_shared_ids(store: MessageStore) -> list[tuple[bytes, bool]]:
@@ -132,11 +135,11 @@ def search_bodies(store: MessageStore, substring: bytes) -> Iterator[bytes]:
     query = "SELECT * FROM incident_log WHERE row_id < ? AND instr(body, ?) ORDER BY row_id DESC LIMIT 1"
     row_id = math.inf
     while rows := store.execute_statement(query, row_id, substring):
-        row_id, _, _, body = _parse_row(rows[0])
+        row_id, _, _, body = parse_row(rows[0])
         yield body
 
 
-def _parse_row(row: sqlite3.Row) -> LogRow:
+def parse_row(row: Iterable[Any]) -> LogRow:
     row_id, key, digest, body, checksum = row
     if not isinstance(body, bytes) or (body and checksum not in (None, crc32(body))):
         raise DamagedRowError(row_id)

@@ -1,5 +1,6 @@
 """Simulated flash memory that loses or tears unsynced writes at a power loss."""
 
+from mmap import ACCESS_COPY, mmap
 from random import Random
 
 from ridgemesh.core.errors import StorageError
@@ -9,15 +10,18 @@ from ridgemesh.core.ports import FLASH_SIZE_BYTES
 class SimulatedFlash:
     """Implements `Flash`. While `is_failing` is set, writes and syncs raise `StorageError`."""
 
-    def __init__(self, data: bytes | None = None) -> None:
-        self.data = bytearray(data or FLASH_SIZE_BYTES)
+    def __init__(self, data: bytes | None = None, size_bytes: int = FLASH_SIZE_BYTES) -> None:
+        self.size_bytes = len(data) if data else size_bytes
+        # The pages of a mapping take memory only once they are written.
+        is_large = not data and size_bytes > FLASH_SIZE_BYTES
+        self.data = mmap(-1, size_bytes, access=ACCESS_COPY) if is_large else bytearray(data or size_bytes)
         self.is_failing = False
         self.written_bytes = 0
         self._unsynced_writes: list[tuple[int, bytes, bytes]] = []  # offset, old bytes, new bytes
 
     def read(self, offset: int, size_bytes: int) -> bytes:
-        if not 0 <= offset <= offset + size_bytes <= FLASH_SIZE_BYTES:
-            raise StorageError(f"{size_bytes=} at {offset=} is outside the {FLASH_SIZE_BYTES}-byte flash")
+        if not 0 <= offset <= offset + size_bytes <= self.size_bytes:
+            raise StorageError(f"{size_bytes=} at {offset=} is outside the {self.size_bytes}-byte flash")
         return bytes(self.data[offset : offset + size_bytes])
 
     def write(self, offset: int, data: bytes) -> None:

@@ -7,10 +7,11 @@ from functools import cache, partial
 from typing import Any
 
 from ridgemesh.crypto.roster import Role
+from ridgemesh.gateway.log_store.store import DEFAULT_STORE_BYTES
 from ridgemesh.messaging.store.database import open_database
 from ridgemesh.node.base import Node
 from ridgemesh.node.config import ENDPOINT_ROLES, UPLINK_ROLES
-from ridgemesh.node.context import EndpointPorts, NodeContext
+from ridgemesh.node.context import EndpointPorts, NodeContext, is_stream_log_enabled
 from ridgemesh.node.memory import measure_status
 from ridgemesh.testbed.runner import ScenarioRunner
 from ridgemesh.testbed.scenario.district import ScenarioDistrict, create_random
@@ -59,6 +60,7 @@ class SimulatedHost:
         self.node: Node | None = None
         self.backbones = [runner.backbone]  # By hub index.
         self.flash = SimulatedFlash() if self.role is Role.GATEWAY else None
+        self.log_flash: SimulatedFlash | None = None  # A gateway gets one when it first needs it.
         # A node changes this in place, at the point where the daemon would have stored the change.
         self.membership = district.get_membership(name)
         self.database = _create_database() if self.role in ENDPOINT_ROLES else None
@@ -98,6 +100,8 @@ class SimulatedHost:
         modem = self._runner.medium.modems.get(self.name)
         if modem:
             modem.power_on(self)
+        if self.flash and not self.log_flash and is_stream_log_enabled():
+            self.log_flash = SimulatedFlash(size_bytes=DEFAULT_STORE_BYTES)
         context = self._context = NodeContext(
             role=self.role,
             identity=self._district.identities[self.name],
@@ -108,6 +112,7 @@ class SimulatedHost:
             modem=modem,
             uplink=self if self.role in UPLINK_ROLES else None,
             flash=self.flash,
+            log_flash=self.log_flash,
             endpoint=EndpointPorts(self.database, self.get_utc_s) if self.database else None,
         )
         self.node = create_node(context, self.now_s)
@@ -117,8 +122,8 @@ class SimulatedHost:
         self.node = self._connection = self._paused_inputs = None
         self._is_connected = False
         self._timer_s = math.inf
-        if self.flash:
-            self.flash.lose_power(self._random)
+        for flash in filter(None, (self.flash, self.log_flash)):
+            flash.lose_power(self._random)
         if self.database:
             self.database.rollback()
 

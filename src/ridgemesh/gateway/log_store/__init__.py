@@ -1,0 +1,1 @@
+"""The sealed records of the incident log that a gateway keeps on flash."""

@@ -1,0 +1,210 @@
+"""Checkpoints: the log entries that make up the current picture, sealed and kept at two gateways.
+
+Views do not depend on the order of entries, so a coordinator merges a checkpoint like any others, and has
+the picture before the history. It reads the newest checkpoint before it replaces that.
+"""
+
+import math
+from dataclasses import dataclass
+
+from ridgemesh.core.errors import MalformedPacketError
+from ridgemesh.gateway.log_store.messages import (
+    CHUNK_BYTES_MAX,
+    CheckpointChunk,
+    CheckpointLabel,
+    CheckpointProgress,
+    ReadCheckpoint,
+)
+from ridgemesh.gateway.peers.owners import compute_rank
+from ridgemesh.incident.log import IncidentLog
+from ridgemesh.incident.log_entries import HISTORY_TYPES, compute_message_key, list_outcome_keys
+from ridgemesh.incident.streams.links import SendMessage, create_request_id
+from ridgemesh.incident.streams.sealing import OutdatedRosterError, Sealer
+from ridgemesh.incident.streams.store_reader import Store, StoreReader
+from ridgemesh.incident.streams.store_writer import COPY_COUNT
+from ridgemesh.incident.streams.stream_log import StreamLog
+from ridgemesh.messaging.context import MessagingContext
+from ridgemesh.messaging.store import current_state, log_rows
+
+# A checkpoint is due after this many entries, and after one entry for each of this many of its bytes.
+# Checkpoints then add at most twice that many bytes to an entry, and the history after one stays short.
+_GROWTH_ENTRY_COUNT_MIN, _BYTES_PER_GROWTH_ENTRY = 256, 32
+_WRITE_WINDOW_BYTES_MAX = 8192
+_MERGED_ENTRY_COUNT_MAX = 250  # In one turn of the event loop.
+_TIMEOUT_COUNT_MAX = 3
+
+
+@dataclass(slots=True)
+class _Transfer:
+    label: CheckpointLabel
+    data: bytes  # All of a checkpoint that is being written, or what has been read of one.
+    is_write: bool
+    offset: int = 0
+    request_id: int = 0
+    deadline_s: float = -math.inf
+    failure_count: int = 0
+
+
+class Checkpoints:
+    """Any method may raise `StorageError`."""
+
+    def __init__(
+        self,
+        context: MessagingContext,
+        log: IncidentLog,
+        streams: StreamLog,
+        sealer: Sealer,
+        reader: StoreReader,
+        send_message: SendMessage,
+    ) -> None:
+        self._context, self._log, self._streams = context, log, streams
+        self._sealer, self._reader, self._send_message = sealer, reader, send_message
+        self._transfers: dict[int, _Transfer] = {}  # By gateway.
+        self._known_ids = {0}  # Of the checkpoints that this boot has read, written or rejected.
+        self._unmerged_bodies: list[bytes] = []
+        self._merge_due_s = math.inf
+        self._state_row_ids: list[int] = []  # Of the entries that are state and no message.
+        self._scanned_row_id = 0
+
+    @property
+    def timer_s(self) -> float:
+        return min([self._merge_due_s, *(transfer.deadline_s for transfer in self._transfers.values())])
+
+    @property
+    def is_reading(self) -> bool:
+        return bool(self._unmerged_bodies) or any(not t.is_write for t in self._transfers.values())
+
+    def read_newest(self, entry_count_min: int) -> bool:
+        """Read the newest checkpoint, if it is unknown and its log had over `entry_count_min` entries."""
+        labels = self._list_labels()
+        label = max(labels.values(), default=CheckpointLabel())
+        if label.checkpoint_id in self._known_ids or label.entry_count <= entry_count_min:
+            return False
+        if not any(transfer.label == label for transfer in self._transfers.values()):
+            holders = (gateway for gateway in labels if labels[gateway] == label)
+            gateway = min(holders, key=lambda holder: self._reader.stores[holder].link.round_trip_s)
+            self._transfers = {gateway: _Transfer(label, b"", False)}
+        return True
+
+    def write_if_due(self) -> None:
+        """Call it at intervals on one coordinator, which must have caught up."""
+        labels, entry_count = self._list_labels(), self._log.read_head().row_id
+        newest = max(labels.values(), default=CheckpointLabel())
+        growth_count = max(_GROWTH_ENTRY_COUNT_MIN, newest.size_bytes // _BYTES_PER_GROWTH_ENTRY)
+        is_single = (
+            0 < list(labels.values()).count(newest) < min(COPY_COUNT, len(labels)) and newest.size_bytes
+        )
+        is_due = abs(entry_count - newest.entry_count) >= growth_count or is_single
+        if not (is_due and labels and self._sealer.has_key) or self._transfers or self.read_newest(-1):
+            return
+        summaries = {
+            g: store.summary for g, store in self._reader.stores.items() if g in labels and store.summary
+        }
+        gateways = sorted(labels, key=compute_rank)[:COPY_COUNT]
+        size_bytes_max = min(summaries[gateway].checkpoint_bytes_max for gateway in gateways)
+        checkpoint_id = ((newest.checkpoint_id >> 16) + 1) << 16 | self._context.short_address
+        data = self._sealer.seal_checkpoint(
+            checkpoint_id, self._list_current_bodies(size_bytes_max * 9 // 10)
+        )
+        self._known_ids.add(checkpoint_id)
+        label = CheckpointLabel(checkpoint_id, entry_count, len(data))
+        self._transfers = {gateway: _Transfer(label, data, True) for gateway in gateways}
+
+    def receive_response(
+        self, gateway: int, response: CheckpointChunk | CheckpointProgress, now_s: float
+    ) -> None:
+        transfer = self._transfers.get(gateway)
+        if transfer is None or transfer.request_id != response.request_id:
+            return
+        offset = transfer.offset
+        if isinstance(response, CheckpointProgress):
+            transfer.offset = response.size_bytes
+        elif response.label != transfer.label:  # The gateway has a newer one.
+            transfer.label, transfer.data, transfer.offset = response.label, b"", 0
+        else:
+            transfer.data += response.data
+            transfer.offset = len(transfer.data)
+        self._reader.stores[gateway].link.record_response(
+            response.request_id, transfer.offset - offset, now_s
+        )
+        transfer.failure_count += transfer.offset <= offset
+        transfer.request_id, transfer.deadline_s = 0, now_s
+        if transfer.offset >= transfer.label.size_bytes:
+            del self._transfers[gateway]
+            self._reader.request_poll(gateway, now_s)
+            if not transfer.is_write:
+                self._open_checkpoint(transfer, now_s)
+
+    def handle_timer(self, now_s: float) -> None:
+        for gateway, transfer in list(self._transfers.items()):
+            if now_s < transfer.deadline_s:
+                continue
+            store = self._reader.stores.get(gateway)
+            if store and transfer.request_id:
+                transfer.failure_count += 1
+                store.link.record_timeout()
+                self._reader.request_poll(gateway, now_s)
+            if store and transfer.failure_count < _TIMEOUT_COUNT_MAX:
+                self._send_window(gateway, store, transfer, now_s)
+            else:
+                del self._transfers[gateway]
+        if now_s >= self._merge_due_s:
+            self._merge_due_s = now_s + 1  # After a failure.
+            self._streams.merge_entries([], self._unmerged_bodies[:_MERGED_ENTRY_COUNT_MAX])
+            del self._unmerged_bodies[:_MERGED_ENTRY_COUNT_MAX]
+            self._merge_due_s = now_s + 1e-3 if self._unmerged_bodies else math.inf
+
+    def _list_labels(self) -> dict[int, CheckpointLabel]:
+        stores = self._reader.stores.items()
+        return {
+            gateway: store.summary.checkpoint
+            for gateway, store in stores
+            if store.summary and store.is_responsive and store.summary.checkpoint_bytes_max
+        }
+
+    def _open_checkpoint(self, transfer: _Transfer, now_s: float) -> None:
+        try:
+            self._unmerged_bodies += self._sealer.open_checkpoint(transfer.label.checkpoint_id, transfer.data)
+            self._merge_due_s = now_s
+        except OutdatedRosterError:
+            return
+        except MalformedPacketError:
+            self._reader.rejected_record_count += 1
+        self._known_ids.add(transfer.label.checkpoint_id)
+
+    def _send_window(self, gateway: int, store: Store, transfer: _Transfer, now_s: float) -> None:
+        transfer.request_id = request_id = create_request_id(now_s)
+        transfer.deadline_s = now_s + store.link.get_timeout_s(self._reader.initial_timeout_s)
+        if not transfer.is_write:
+            self._send_message(
+                gateway, ReadCheckpoint(request_id, transfer.offset, store.link.window_bytes), now_s
+            )
+            return
+        end = min(transfer.offset + min(store.link.window_bytes, _WRITE_WINDOW_BYTES_MAX), len(transfer.data))
+        offsets = range(transfer.offset, end, CHUNK_BYTES_MAX)
+        for offset in offsets:
+            data = transfer.data[offset : offset + CHUNK_BYTES_MAX]
+            chunk = CheckpointChunk(request_id * (offset == offsets[-1]), transfer.label, offset, data)
+            self._send_message(gateway, chunk, now_s)
+
+    def _list_current_bodies(self, size_bytes_max: int) -> list[bytes]:
+        """A message is included only together with its outcomes, and with the rest of its group."""
+        store = self._context.store
+        self._state_row_ids += current_state.list_rows_of_other_kinds(
+            store, self._scanned_row_id, HISTORY_TYPES
+        )
+        self._scanned_row_id = self._log.read_head().row_id
+        bodies = [
+            row.body
+            for row_id in self._state_row_ids
+            for row in log_rows.list_rows(store, row_id - 1, row_id)
+        ]
+        size_bytes = sum(map(len, bodies))
+        for message_ids in current_state.iterate_current_message_ids(store):
+            keys = [key for m in message_ids for key in (compute_message_key(m), *list_outcome_keys(m))]
+            group = [row.body for row in sorted(log_rows.find_rows(store, keys)) if row.body]
+            size_bytes += sum(len(body) + 3 for body in group)
+            if size_bytes > size_bytes_max:
+                break
+            bodies += group
+        return bodies

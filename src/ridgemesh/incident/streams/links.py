@@ -1,0 +1,59 @@
+"""The round trip to a peer or a gateway, from which a coordinator takes its timeouts and windows."""
+
+import math
+from collections.abc import Callable
+from dataclasses import dataclass
+
+from ridgemesh.gateway.log_store.messages import LogMessage
+
+SendMessage = Callable[[int, LogMessage, float], None]  # The recipient's short address comes first.
+
+ROUND_TRIP_S_MAX = 45.0
+
+_ID_COUNT = 2**31
+_TIMEOUT_MARGIN_S = 1.0
+_WINDOW_RANGE_BYTES = (1024, 32_768)
+# A response may occupy the slowest link for this long, and so delay a proof or an order behind it.
+_QUEUE_DELAY_S = 0.25
+
+
+def create_request_id(now_s: float) -> int:
+    return int(1000 * now_s) % _ID_COUNT + 1
+
+
+def measure_request_age_s(request_id: int, now_s: float) -> float:
+    return (create_request_id(now_s) - request_id) % _ID_COUNT / 1000
+
+
+@dataclass(slots=True)
+class RequestLink:
+    round_trip_s: float = 0.0  # Smoothed, or 0 until it is measured.
+    window_bytes: int = 4096
+    timeout_count: int = 0  # Since the last response.
+    _round_trip_s_min: float = math.inf
+
+    def get_timeout_s(self, initial_timeout_s: float) -> float:
+        timeout_s = 2 * self.round_trip_s + _TIMEOUT_MARGIN_S if self.round_trip_s else initial_timeout_s
+        return min(timeout_s * 2.0 ** min(self.timeout_count, 5), ROUND_TRIP_S_MAX)
+
+    def record_response(self, request_id: int, size_bytes: int, now_s: float) -> None:
+        """A late response counts too, so that a timeout that was too short corrects itself."""
+        self.timeout_count = 0
+        sample_s = max(measure_request_age_s(request_id, now_s), 1e-3)
+        if sample_s > ROUND_TRIP_S_MAX:  # The request preceded a pause or a restart.
+            return
+        self.round_trip_s = max(sample_s, (3 * self.round_trip_s + sample_s) / 4)
+        # The minimum creeps up, in case the route has become longer.
+        self._round_trip_s_min = min(sample_s, self._round_trip_s_min + _QUEUE_DELAY_S / 16)
+        if sample_s > self._round_trip_s_min + _QUEUE_DELAY_S:
+            self._scale_window(0.5 if size_bytes else 1)
+        elif sample_s < self._round_trip_s_min + _QUEUE_DELAY_S / 2 and 2 * size_bytes > self.window_bytes:
+            self._scale_window(2)
+
+    def record_timeout(self) -> None:
+        self.timeout_count += 1
+        self._scale_window(0.5)
+
+    def _scale_window(self, factor: float) -> None:
+        size_bytes_min, size_bytes_max = _WINDOW_RANGE_BYTES
+        self.window_bytes = min(max(int(self.window_bytes * factor), size_bytes_min), size_bytes_max)

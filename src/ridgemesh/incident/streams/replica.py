@@ -1,0 +1,307 @@
+"""Composes a coordinator's side of the stream log, and knows whether its picture is current."""
+
+import math
+from collections.abc import Callable, Iterable
+from typing import Any
+
+from msgspec import msgpack
+
+from ridgemesh.crypto.roster import Member, Role
+from ridgemesh.gateway.log_store.datagrams import MessageAssembler, decode_message
+from ridgemesh.gateway.log_store.messages import Parts, Run, StoreResponse, Summary, Written
+from ridgemesh.gateway.peers.owners import compute_rank
+from ridgemesh.incident.messenger import IncidentMessenger
+from ridgemesh.incident.replica_state import ErrorRecorder, ReplicaState
+from ridgemesh.incident.streams.checkpoints import Checkpoints
+from ridgemesh.incident.streams.follower import Follower
+from ridgemesh.incident.streams.links import ROUND_TRIP_S_MAX, SendMessage
+from ridgemesh.incident.streams.peer_messages import Entries, Heartbeat, Inventory, PeerMessage, Push
+from ridgemesh.incident.streams.publisher import (
+    HEARTBEAT_INTERVAL_S,
+    PEER_TIMEOUT_S,
+    ROUTINE_DELAY_S,
+    Publisher,
+    StreamPeer,
+)
+from ridgemesh.incident.streams.sealing import Sealer
+from ridgemesh.incident.streams.second_copies import SecondCopies
+from ridgemesh.incident.streams.store_reader import StoreReader
+from ridgemesh.incident.streams.store_writer import StoreWriter
+from ridgemesh.incident.streams.stream_log import StreamLog
+
+LAG_S_MAX = 2.0  # A current log stays so while it fetches the latest change.
+
+_UPLINK_TIMEOUT_S = 5.0  # After a start.
+_REPLY_TIMEOUT_S = 2.5
+# A first reply takes up to this many times as long as the registration at the hub, which is a round trip.
+# The request, the reply and a challenge of each take six, and the seventh is a margin.
+_REPLY_ROUND_TRIP_COUNT = 7
+_JOIN_TIMEOUT_S = 120.0
+_STORAGE_RETRY_S = 1.0
+_OWNERSHIP_HOLD_DOWN_S = 10.0  # After a storage failure.
+_ADOPTION_INTERVAL_S = 0.05
+# More old rows than this are numbered only after the catch-up, in which other streams may settle them.
+_PROMPT_ADOPTION_COUNT_MAX = 1000
+_PEER_DECODER, _STORE_DECODER = msgpack.Decoder(PeerMessage), msgpack.Decoder(StoreResponse)
+
+
+class StreamReplica:
+    """`send_bulk` queues behind all other traffic, and `is_backlogged(now_s)` says that it does not drain."""
+
+    def __init__(
+        self,
+        messenger: IncidentMessenger,
+        send_message: SendMessage,
+        send_bulk: SendMessage,
+        is_backlogged: Callable[[float], bool],
+        now_s: float,
+    ) -> None:
+        context, log = messenger.context, messenger.log
+        assert log is not None and context.roster is not None
+        self._context, self._roster, self._log = context, context.roster, log
+        self._is_backlogged = is_backlogged
+        sealer = Sealer(context.identity, context.short_address, context.roster)
+        streams = self.streams = StreamLog(context, log, messenger.merge_entries)
+        self.publisher = Publisher(streams, self.list_peers, send_message, send_bulk, context.random)
+        self.follower = Follower(streams, self.publisher, send_message)
+        self.reader = StoreReader(streams, sealer, send_message, self._is_read_deferred, context.random)
+        self.writer = StoreWriter(streams, sealer, self.reader, send_message, context.short_address)
+        self.commits = SecondCopies(log, self.publisher, self.writer, self._expects_uplink)
+        self.errors = ErrorRecorder()
+        self.failed_at_s = -math.inf  # The last failure of the store.
+        self._checkpoints = Checkpoints(context, log, streams, sealer, self.reader, send_bulk)
+        self._reassembler = MessageAssembler()
+        self._failure_count = 0
+        self._change_counts = log.change_count, log.message_change_count  # At the last numbering.
+        self._active_at_s = self._connected_at_s = self._adoption_due_s = now_s
+        self._numbering_retry_s = self._heard_at_s = -math.inf
+        self._maintenance_due_s = now_s + HEARTBEAT_INTERVAL_S
+        self._is_registered = False  # Ever since the boot.
+        self._join_entry_count = log.read_head().row_id
+        self._awaited_peers = set(self.list_peers())
+        self._reply_deadline_s = now_s + _UPLINK_TIMEOUT_S
+        self._join_deadline_s = now_s + _JOIN_TIMEOUT_S
+        self.is_joining = bool(self._awaited_peers or context.roster.list_short_addresses(Role.GATEWAY))
+
+    @property
+    def is_catching_up(self) -> bool:
+        is_lagging = self.follower.measure_lag_s(self._active_at_s) > LAG_S_MAX + self.get_round_trip_s()
+        return self.is_joining or is_lagging or self.reader.is_lacking or self._checkpoints.is_reading
+
+    def list_peers(self) -> list[int]:
+        coordinators = self._roster.list_short_addresses(Role.COORDINATOR)
+        return [peer for peer in coordinators if peer != self._context.short_address]
+
+    def get_round_trip_s(self) -> float:
+        """Return that of the slowest online peer."""
+        peers = self.publisher.list_online_peers(self._active_at_s)
+        return max((self.publisher.peers[peer].link.round_trip_s for peer in peers), default=0.0)
+
+    def handle_uplink_connected(self, now_s: float) -> None:
+        self._connected_at_s = now_s
+        if not self._is_registered and self.is_joining:
+            self._reply_deadline_s = min(now_s + ROUND_TRIP_S_MAX, self._join_deadline_s)
+
+    def handle_uplink_ready(self, now_s: float) -> None:
+        self._is_registered = True
+        self.start_join(_REPLY_ROUND_TRIP_COUNT * (now_s - self._connected_at_s), now_s)
+
+    def start_join(self, reply_time_s: float, now_s: float) -> None:
+        """Ask every peer and every store what this log has missed."""
+        timeout_s = min(max(_REPLY_TIMEOUT_S, reply_time_s, 2 * self.get_round_trip_s()), ROUND_TRIP_S_MAX)
+        if not self.is_joining:
+            self._join_deadline_s = now_s + _JOIN_TIMEOUT_S
+        self.is_joining, self._active_at_s, self._heard_at_s = True, now_s, -math.inf
+        self._awaited_peers, self._reply_deadline_s = set(self.list_peers()), now_s + timeout_s
+        with self.errors:
+            self._join_entry_count = self._log.read_head().row_id
+        self._number_rows(now_s)
+        self.handle_membership_change(now_s)
+        self.follower.start_join(timeout_s)
+        self.reader.start_join(timeout_s, now_s)
+        self.publisher.greet_peers(now_s)
+        self._update_state(now_s)
+
+    def handle_membership_change(self, now_s: float) -> None:
+        if self._is_registered:
+            self.reader.set_gateways(self._roster.list_short_addresses(Role.GATEWAY), now_s)
+            self.writer.schedule_write(False, now_s)
+
+    def number_receptions(self, keys: Iterable[bytes], is_urgent: Callable[[], bool], now_s: float) -> None:
+        """Give the entries with `keys` sequence numbers. Call it last in the transaction that saves them."""
+        self.streams.number_rows(keys)
+        self._context.store.call_after_commit(lambda: self._publish_rows(is_urgent(), now_s))
+
+    def receive_datagram(self, sender: Member, content: bytes, now_s: float) -> None:
+        self._active_at_s = now_s
+        self._number_rows(now_s)
+        with self.errors:
+            data = self._reassembler.add_datagram(sender.short_address, content)
+            if data is None:
+                return
+            if sender.role is Role.COORDINATOR:
+                self._receive_peer_message(sender, decode_message(_PEER_DECODER, data), now_s)
+            elif sender.short_address in self.reader.stores:
+                self._receive_store_response(
+                    sender.short_address, decode_message(_STORE_DECODER, data), now_s
+                )
+        self._update_state(now_s)
+
+    def get_timer(self) -> float:
+        has_changed = self._change_counts[0] != self._log.change_count or self._log.unreplicated_keys
+        return min(
+            max(self._active_at_s, self._numbering_retry_s) if has_changed else math.inf,
+            self._reply_deadline_s,
+            self._adoption_due_s,
+            self._maintenance_due_s,
+            self.publisher.timer_s,
+            self.follower.timer_s,
+            self.reader.timer_s,
+            self.writer.timer_s,
+            self.commits.timer_s,
+            self._checkpoints.timer_s,
+        )
+
+    def handle_timer(self, now_s: float) -> None:
+        if now_s < self.get_timer():
+            return
+        self._active_at_s = now_s
+        if now_s >= self._reply_deadline_s:
+            self._awaited_peers.clear()
+            self._reply_deadline_s = math.inf
+        self._number_rows(now_s)
+        if now_s >= self._maintenance_due_s:
+            self._maintenance_due_s = now_s + HEARTBEAT_INTERVAL_S
+            with self.errors:
+                self._maintain_stores(now_s)
+        for part in self.writer, self.publisher, self.follower, self.reader, self._checkpoints:
+            with self.errors:
+                part.handle_timer(now_s)
+        self._update_state(now_s)
+
+    def get_status(self, has_uplink: bool, now_s: float) -> dict[str, Any]:
+        self._active_at_s, entry_count, digest, rejected_count = now_s, 0, 0, 0
+        with self.errors:
+            (entry_count, digest), rejected_count = self._log.read_head(), self._log.count_rejected_entries()
+        is_confirmed = (
+            has_uplink and now_s < self._heard_at_s + PEER_TIMEOUT_S and not self.follower.has_failed
+        )
+        state = ReplicaState.CURRENT if is_confirmed or not self.list_peers() else ReplicaState.ALONE
+        return {
+            "state": (ReplicaState.CATCHING_UP if self.is_catching_up else state).value,
+            "entry_count": entry_count,
+            "digest": f"{digest:016x}",
+            "rejected_entry_count": rejected_count + self.reader.rejected_record_count,
+            "unreplicated_entry_count": len(self.commits.list_pending_keys()),
+            "single_copy_entry_count": self.commits.count_single_copies(self.streams.own_end),
+            "last_error": self.errors.last_error,
+        }
+
+    def record_storage_failures(self, now_s: float) -> None:
+        if self._failure_count != self._context.store.failure_count:
+            self._failure_count, self.failed_at_s = self._context.store.failure_count, now_s
+
+    def _handle_joining_peer(self, peer: int, now_s: float) -> None:
+        """Called before the answer to its first heartbeat. A subclass may override it."""
+
+    def _expects_uplink(self) -> bool:
+        return self._context.network.has_uplink or (self.is_joining and not self._is_registered)
+
+    def _number_rows(self, now_s: float) -> None:
+        """Number what the messenger has logged, and start the waits that it has requested."""
+        log, streams = self._log, self.streams
+        has_changed = self._change_counts[0] != log.change_count or log.unreplicated_keys
+        is_adoption_due = now_s >= self._adoption_due_s
+        if not (is_adoption_due or (has_changed and now_s >= self._numbering_retry_s)):
+            return
+        self._numbering_retry_s = now_s + _STORAGE_RETRY_S
+        if is_adoption_due:
+            self._adoption_due_s = now_s + _STORAGE_RETRY_S
+        keys, log.unreplicated_keys, end_sequence = log.unreplicated_keys, [], streams.own_end
+        with self.errors:
+            is_adopting = is_adoption_due and (
+                streams.count_old_rows() <= _PROMPT_ADOPTION_COUNT_MAX or not self.is_catching_up
+            )
+            streams.number_rows(includes_old_rows=is_adopting)
+            if is_adopting:
+                self._adoption_due_s = now_s + _ADOPTION_INTERVAL_S if streams.count_old_rows() else math.inf
+            is_urgent = bool(keys) or is_adopting or self._change_counts[1] != log.message_change_count
+            if streams.own_end > end_sequence:
+                self._publish_rows(is_urgent, now_s)
+            self._change_counts, self._numbering_retry_s = (
+                (log.change_count, log.message_change_count),
+                -math.inf,
+            )
+            for key in keys:
+                if sequence := streams.get_own_sequence(key):
+                    self.commits.add_wait(key, sequence, now_s)
+
+    def _publish_rows(self, is_urgent: bool, now_s: float) -> None:
+        self.publisher.schedule_push(is_urgent, now_s)
+        self.writer.schedule_write(False, now_s)
+
+    def _receive_peer_message(self, sender: Member, message: PeerMessage, now_s: float) -> None:
+        address = sender.short_address
+        was_offline = isinstance(message, Heartbeat) and address not in self.publisher.list_online_peers(
+            now_s
+        )
+        peer = self.publisher.peers.setdefault(address, StreamPeer())
+        peer.heard_at_s = self._heard_at_s = now_s
+        if isinstance(message, Heartbeat | Push):
+            peer.stream_id = sender.address + message.incarnation
+        if isinstance(message, Heartbeat):
+            self._awaited_peers.discard(address)
+            if message.is_joining:
+                self._handle_joining_peer(address, now_s)
+            self.publisher.receive_heartbeat(address, message, now_s)
+            self.follower.receive_heartbeat(address, message, was_offline, now_s)
+        elif isinstance(message, Push):
+            self.follower.receive_push(address, message, now_s)
+        elif isinstance(message, Inventory | Entries):
+            self.follower.receive_response(address, message, now_s)
+        else:
+            self.publisher.answer_request(address, message, now_s)
+
+    def _receive_store_response(self, gateway: int, response: StoreResponse, now_s: float) -> None:
+        if isinstance(response, Summary):
+            store = self.reader.stores[gateway]
+            was_usable = store.is_responsive and store.can_store
+            self.reader.receive_summary(gateway, response, now_s)
+            if not was_usable:
+                self.writer.schedule_write(True, now_s)
+            if self.is_joining:
+                self._checkpoints.read_newest(self._join_entry_count)
+        elif isinstance(response, Parts):
+            self.reader.receive_parts(gateway, response, now_s)
+        elif isinstance(response, Written):
+            self.writer.receive_result(gateway, response, now_s)
+        else:
+            self._checkpoints.receive_response(gateway, response, now_s)
+
+    def _is_read_deferred(self, runs: list[Run], seen_at_s: float, now_s: float) -> bool:
+        """A gateway's uplink may be slow, so it supplies only what no peer does, and after the checkpoint."""
+        if self._checkpoints.is_reading or all(map(self.follower.is_expected, runs)):
+            return True
+        is_push_possible = now_s < seen_at_s + ROUTINE_DELAY_S + LAG_S_MAX + self.get_round_trip_s()
+        return is_push_possible and bool(self.publisher.list_online_peers(now_s))
+
+    def _maintain_stores(self, now_s: float) -> None:
+        self.streams.save_settled_rows()
+        own_address = self._context.short_address
+        candidates = own_address, *self.publisher.list_online_peers(now_s)
+        if min(candidates, key=compute_rank) == own_address and not self.is_catching_up:
+            self._checkpoints.write_if_due()
+
+    def _update_state(self, now_s: float) -> None:
+        self.record_storage_failures(now_s)
+        if self.is_joining:
+            is_awaiting = self._awaited_peers or self.reader.is_awaiting_stores
+            is_awaiting = is_awaiting or (not self._is_registered and self._reply_deadline_s < math.inf)
+            has_span = any(store.span for store in self.reader.stores.values())
+            is_fetching = has_span or self.reader.is_lacking or self._checkpoints.is_reading
+            self.is_joining = now_s < self._join_deadline_s and bool(
+                is_awaiting or is_fetching or not self.follower.is_idle
+            )
+        is_healthy = now_s >= self.failed_at_s + _OWNERSHIP_HOLD_DOWN_S and not self._is_backlogged(now_s)
+        self.reader.set_ownership(is_healthy and not self.is_joining, now_s)
+        self.commits.update_waits(bool(self._awaited_peers), now_s)

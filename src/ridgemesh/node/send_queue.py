@@ -1,0 +1,67 @@
+"""Orders a coordinator's datagrams for a congested uplink: replication waits behind everything else."""
+
+import math
+from collections import deque
+from collections.abc import Callable
+
+from ridgemesh.backbone.packet import BackbonePacket
+from ridgemesh.backbone.session import UplinkSession
+
+_POLL_INTERVAL_S = 0.01
+_COUNT_MAX = 4096  # In each queue. Every sender repeats what is dropped.
+_BULK_COUNT_PER_TURN = 64
+_BACKLOG_AGE_S = 2.0
+_AGE_S_MAX = 10.0
+
+
+class SendQueue:
+    """A bulk datagram is stamped when it leaves, because a replay window tolerates little reordering."""
+
+    def __init__(
+        self,
+        session: UplinkSession,
+        is_congested: Callable[[], bool],
+        send_bulk_datagram: Callable[[int, bytes, float], object],
+    ) -> None:
+        self._session, self._is_congested, self._send_bulk_datagram = (
+            session,
+            is_congested,
+            send_bulk_datagram,
+        )
+        self._packets: deque[BackbonePacket] = deque(maxlen=_COUNT_MAX)
+        self._bulk_datagrams: deque[tuple[float, int, bytes]] = deque(maxlen=_COUNT_MAX)
+        self._due_s = -math.inf
+
+    @property
+    def timer_s(self) -> float:
+        return self._due_s if self._packets or self._bulk_datagrams else math.inf
+
+    def is_backlogged(self, now_s: float) -> bool:
+        return bool(self._bulk_datagrams) and now_s > self._bulk_datagrams[0][0] + _BACKLOG_AGE_S
+
+    def send_packet(self, packet: BackbonePacket) -> bool:
+        if self._session.is_ready and (self._packets or self._is_congested()):
+            self._packets.append(packet)
+            return True
+        return self._session.send_packet(packet)
+
+    def add_bulk_datagram(self, recipient: int, content: bytes, now_s: float) -> None:
+        self._bulk_datagrams.append((now_s, recipient, content))
+
+    def handle_timer(self, now_s: float) -> None:
+        if now_s < self.timer_s:
+            return
+        self._due_s = now_s
+        if not self._session.is_ready:
+            self._packets.clear()
+            self._bulk_datagrams.clear()
+        while self._packets and not self._is_congested():
+            self._session.send_packet(self._packets.popleft())
+        for _ in range(min(len(self._bulk_datagrams), _BULK_COUNT_PER_TURN)):
+            if self._packets or self._is_congested():
+                break
+            added_at_s, recipient, content = self._bulk_datagrams.popleft()
+            if now_s < added_at_s + _AGE_S_MAX:
+                self._send_bulk_datagram(recipient, content, now_s)
+        if self._is_congested():
+            self._due_s = now_s + _POLL_INTERVAL_S
