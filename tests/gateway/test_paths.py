@@ -1,7 +1,7 @@
 """Hub paths of handhelds: announces, moves, failures, and packets that must use the owner's connection."""
 
 import pytest
-from support.gateway_rig import Rig, create_attached_rig
+from support.gateway_rig import LATENCY_S, Gateway, Rig, create_attached_rig
 from support.mentions import open_link, send_data
 
 from ridgemesh.backbone.announce import parse_announce
@@ -158,10 +158,32 @@ def test_outsider_gets_proofs_and_link_traffic_through_the_hub(server_index):
     assert owner.get_entry_counts() == [1, 0, 0, 0]
 
 
+def record_replies(monkeypatch):
+    """Return the time of each gateway's last reply from each handheld, which the rig sends by itself."""
+    times_s, deliver_payload = {}, Gateway.deliver_payload
+
+    def record_reply(gateway, handheld, *arguments):
+        times_s[gateway, handheld] = gateway.rig.now_s
+        return deliver_payload(gateway, handheld, *arguments)
+
+    monkeypatch.setattr(Gateway, "deliver_payload", record_reply)
+    return times_s
+
+
+def move_handheld(rig, handheld, gateway, reply_times_s):
+    """The handheld may just have answered its previous gateway. A tie goes to the lower short address."""
+    previous = rig.serving_gateways.get(handheld, gateway)
+    is_tie = rig.now_s - reply_times_s.get((previous, handheld), -1) + 2 * LATENCY_S < 1
+    gateway.attach_handheld(handheld)
+    if is_tie and previous.short_address < gateway.short_address:
+        rig.serving_gateways[handheld] = previous
+
+
 @pytest.mark.parametrize(
     "seed", [*range(10), *(pytest.param(seed, marks=pytest.mark.slow) for seed in range(10, 300))]
 )
-def test_random_moves_and_crashes_converge(seed):
+def test_random_moves_and_crashes_converge(seed, monkeypatch):
+    reply_times_s = record_replies(monkeypatch)
     rig = Rig(gateway_count=4, handheld_count=6, seed=seed)
     random = rig.random
     stale_disks = {}
@@ -181,7 +203,7 @@ def test_random_moves_and_crashes_converge(seed):
             rig.restart_hub()
             rig.serving_gateways.clear()  # The radio makes handhelds attach again after an uplink loss.
         elif gateway.is_uplink_available:
-            gateway.attach_handheld(random.choice(rig.handhelds))
+            move_handheld(rig, random.choice(rig.handhelds), gateway, reply_times_s)
         rig.advance_time(random.choice([2, 2, 5, 15]))
     rig.advance_time(90)
     for handheld in rig.serving_gateways:
