@@ -37,6 +37,8 @@ def test_altitude_requires_a_3d_fix():
         encode_report(lat=None),
         encode_report(lat=float("nan")),
         encode_report(time="12:26"),
+        *(encode_report(status=status) for status in (5, 7, 8)),
+        encode_report(datum="Tokyo"),
         encode_report(**{"class": "SKY"}),
         b"[]",
         b"\xff",
@@ -44,6 +46,64 @@ def test_altitude_requires_a_3d_fix():
 )
 def test_report_without_a_position_and_time_is_no_fix(line):
     assert parse_fix(line) is None
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [*({"status": status} for status in (0, 1, 2, 3, 4, 6, 9)), {"datum": "W84"}, {"datum": "WGS 84"}],
+)
+def test_measured_position_is_a_fix(fields):
+    assert parse_fix(encode_report(**fields)) == Fix(Location(46.5, 7.25), REPORT_TIME_S)
+
+
+def replay_reports(monkeypatch, reports):
+    """Return the tracker and its requests. Each of `reports` is its second and its other fields."""
+    requests, now_s = [], 0
+    tracker = PositionTracker(TcpAddress("127.0.0.1", 1), "base", 1, requests.append, lambda: 0, 1800)
+
+    async def read_line():
+        nonlocal now_s
+        now_s, fields = reports.pop(0)
+        return encode_report(time=f"2020-09-13T12:27:{now_s:02}Z", **fields)
+
+    streams = Mock(at_eof=lambda: not reports, readline=read_line), Mock()
+    monkeypatch.setattr("ridgemesh.daemon.devices.gpsd.get_uptime_s", lambda: now_s)
+    monkeypatch.setattr("ridgemesh.daemon.devices.gpsd.open_tcp_streams", AsyncMock(return_value=streams))
+    asyncio.run(tracker._serve_connection())
+    return tracker, requests
+
+
+def test_estimate_leaves_the_last_measured_fix_with_its_age(monkeypatch):
+    tracker, requests = replay_reports(monkeypatch, [(0, {}), (30, {"status": 5, "lat": 47})])
+    assert (tracker.get_fix().location.lat, len(requests), tracker.get_status()["fix_age_s"]) == (46.5, 1, 30)
+    assert tracker.get_status()["position_error"] == "the position is dead reckoning (status 5)"
+
+
+def test_second_receiver_is_used_only_after_the_first_has_lost_its_fix(monkeypatch):
+    reports = []
+    for second in range(20):
+        reports += (
+            (second, {"device": "/dev/a", "mode": 1 if 5 <= second < 18 else 3}),
+            (second, {"device": "/dev/b", "lat": 47}),
+        )
+    _, requests = replay_reports(monkeypatch, reports)
+    assert [request["location"]["lat"] for request in requests] == [46.5] * 5 + [47] * 6
+
+
+@pytest.mark.parametrize(
+    ("modes_by_second", "expected_flags"),
+    [
+        ("2 2 2 2", [False] * 4),
+        ("3 3 3 3", [False, False, True, True]),
+        ("333 2 3 3 3", [False] * 4 + [True]),
+        ("3 3 1 3 3", [False] * 4),
+        ("23 23 23 23 23", [False] * 3 + [True] * 2),
+    ],
+)
+def test_time_is_trusted_after_three_consecutive_3d_fixes(monkeypatch, modes_by_second, expected_flags):
+    epochs = enumerate(modes_by_second.split())
+    reports = [(second, {"mode": int(mode)}) for second, modes in epochs for mode in modes]
+    assert [request["is_gps_time"] for request in replay_reports(monkeypatch, reports)[1]] == expected_flags
 
 
 def test_fix_of_a_receiver_that_sends_no_date_has_the_system_time(monkeypatch):

@@ -4,12 +4,14 @@ import asyncio
 import json
 import logging
 import math
+import re
 import time
+from collections import deque
 from collections.abc import Callable, Mapping
 from contextlib import closing
 from dataclasses import asdict
 from datetime import datetime
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from ridgemesh.core.errors import InputError, StorageError
 from ridgemesh.daemon.host import get_uptime_s
@@ -27,6 +29,10 @@ _PAUSE_CHECK_INTERVAL_S = 1.0
 _PAUSE_MIN_S = 10.0
 _MODE_2D = 2
 _MODE_3D = 3
+# Positions that the receiver did not measure, by their `status`.
+_ESTIMATE_NAMES = {5: "dead reckoning", 7: "surveyed or entered manually", 8: "simulated"}
+_TRUSTED_FIX_COUNT = 3  # gpsd's time is reliable only after this many consecutive 3D fixes.
+_DEVICE_TIMEOUT_S = 10.0
 _IDLE_LEVEL = 1.0
 _OVERDUE_SHARE_MAX = 5 / 6  # The rest is for the report's delivery.
 
@@ -43,11 +49,32 @@ class UndatedFix(Fix):
 
 
 def parse_fix(line: bytes) -> Fix | None:
-    """Return the fix in a gpsd report, or None if it has no valid position."""
+    """Return the fix in a gpsd report, or None if it has no valid, measured position."""
+    return _extract_fix(_parse_position_report(line))
+
+
+def _parse_position_report(line: bytes) -> dict[str, Any]:
+    """Return a report of class TPV, or else an empty dictionary."""
     try:
         report = json.loads(line)
+        return dict(report) if report["class"] == "TPV" else {}
+    except (KeyError, TypeError, ValueError, RecursionError):
+        return {}
+
+
+def _find_position_error(report: dict[str, Any]) -> str | None:
+    for status, name in _ESTIMATE_NAMES.items():
+        if report.get("status") == status:
+            return f"the position is {name} (status {status})"
+    if not re.match(r"W(GS)?\W?84|$", datum := str(report.get("datum", "")).strip(), re.IGNORECASE):
+        return f"the receiver's datum is {datum[:40]!r}, expected WGS84"
+    return None
+
+
+def _extract_fix(report: dict[str, Any]) -> Fix | None:
+    try:
         # Some receivers claim a fix at 0, 0 before they have one.
-        if report["class"] != "TPV" or report["mode"] < _MODE_2D or report["lat"] == report["lon"] == 0:
+        if report["mode"] < _MODE_2D or report["lat"] == report["lon"] == 0 or _find_position_error(report):
             return None
         altitude_m = report.get("altMSL", report.get("alt", 0)) if report["mode"] == _MODE_3D else 0
         accuracy_m = report.get("eph", math.hypot(report.get("epx", 0), report.get("epy", 0)))
@@ -55,8 +82,47 @@ def parse_fix(line: bytes) -> Fix | None:
         if "time" not in report:
             return UndatedFix(location, time.time())
         return Fix(location, datetime.fromisoformat(report["time"]).timestamp())
-    except (KeyError, TypeError, ValueError, OverflowError, RecursionError):
+    except (KeyError, TypeError, ValueError, OverflowError):
         return None
+
+
+class _ReceiverSelector:
+    """Follows one of gpsd's receivers, until only others have had a fix for `_DEVICE_TIMEOUT_S`."""
+
+    def __init__(self) -> None:
+        self.position_error: str | None = None
+        self._device: object = None
+        self._switch_at_s = -math.inf
+        self._epochs: deque[tuple[float, bool]] = deque(
+            maxlen=_TRUSTED_FIX_COUNT + 1
+        )  # Time, and whether 3D.
+
+    @property
+    def is_time_trusted(self) -> bool:
+        """The newest epoch may be incomplete: gpsd can report its 2D fix before it has the altitude."""
+        flags = [is_3d for _, is_3d in self._epochs]
+        return _TRUSTED_FIX_COUNT in (sum(flags[:_TRUSTED_FIX_COUNT]), sum(flags[-_TRUSTED_FIX_COUNT:]))
+
+    def select_fix(self, line: bytes, now_s: float) -> Fix | None:
+        if not (report := _parse_position_report(line)):
+            return None
+        fix, device = _extract_fix(report), report.get("device")
+        if device != self._device and self._switch_at_s > -math.inf:
+            if fix is not None:
+                self._switch_at_s = min(self._switch_at_s, now_s + _DEVICE_TIMEOUT_S)
+            if fix is None or now_s < self._switch_at_s:
+                return None
+            self._epochs.clear()
+        self.position_error = _find_position_error(report)
+        if fix is None:
+            self._epochs.clear()
+            return None
+        is_3d = report["mode"] == _MODE_3D
+        if self._epochs and self._epochs[-1][0] == fix.time_s:
+            is_3d |= self._epochs.pop()[1]
+        self._epochs.append((fix.time_s, is_3d))
+        self._device, self._switch_at_s = device, math.inf
+        return fix
 
 
 class PositionTracker:
@@ -85,6 +151,7 @@ class PositionTracker:
         self._fix_received_s = self._read_at_s = self._reported_s = self._report_due_s = -math.inf
         self._running_at_s = math.inf  # The last time at which this process is known to have run.
         self._paused_at_s = self._resumed_at_s = -math.inf
+        self._selector = _ReceiverSelector()
         self._report_count = 0
         self._report_error: str | None = None
 
@@ -98,6 +165,7 @@ class PositionTracker:
     def get_status(self) -> dict[str, object]:
         return self._connection.get_status() | {
             "fix_age_s": round(get_uptime_s() - self._fix_received_s, 1) if self.fix else None,
+            "position_error": self._selector.position_error,
             "report_interval_s": round(self._compute_interval_s()),
             "report_count": self._report_count,
             "report_error": self._report_error,
@@ -120,11 +188,11 @@ class PositionTracker:
             self._connection.mark_connected()
             while not reader.at_eof():
                 try:
-                    fix = parse_fix(await reader.readline())
+                    line = await reader.readline()
                 except ValueError as error:
                     raise OSError(f"a report exceeds {LINE_BYTES_MAX} bytes") from error
-                if fix is not None:
-                    now_s = get_uptime_s()
+                now_s = get_uptime_s()
+                if fix := self._selector.select_fix(line, now_s):
                     self._detect_pause(now_s)
                     self._handle_fix(fix, now_s)
 
@@ -158,10 +226,9 @@ class PositionTracker:
     def _send_report(self, fix: Fix, now_s: float) -> None:
         self._report_error = None
         request = {"location": asdict(fix.location), "fix_time_s": fix.time_s, "is_fix_current": True}
+        is_gps_time = self._selector.is_time_trusted and not isinstance(fix, UndatedFix)
         try:
-            self._send_message(
-                request | {"to": self._recipient, "is_gps_time": not isinstance(fix, UndatedFix)}
-            )
+            self._send_message(request | {"to": self._recipient, "is_gps_time": is_gps_time})
         except (InputError, StorageError) as error:
             self._report_error = str(error)
             _logger.error("cannot report the position to %s: %s", self._recipient, error)
