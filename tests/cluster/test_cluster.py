@@ -201,7 +201,7 @@ def test_every_event_type_keeps_the_promises(tmp_path):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("modem", ["meshcore", "rnode", "plain"])
+@pytest.mark.parametrize("modem", ["meshcore", "rnode", "plain", "sx126x"])
 def test_nodes_use_the_serial_driver_of_the_modem_through_a_crash(modem):
     events = [
         create_send(1, "team", "base"),

@@ -47,14 +47,14 @@ def run_with_driver(tmp_path, monkeypatch):
     """Return a function that calls `check_modem(modem, node, transmit_frame)` while a driver runs."""
     monkeypatch.setattr(lora_modem, "BOOT_DELAY_S", 0)
 
-    async def run_check(scheme, check_modem):
+    async def run_check(scheme, check_modem, options=LORA_OPTIONS):
         loop, driver, node = (
             asyncio.get_running_loop(),
             NodeDriver(Random(1), lambda event: None),
             Mock(wraps=Node()),
         )
         driver.start_node(node)
-        address = parse_modem_address(f"{scheme}://{tmp_path}/tty?{LORA_OPTIONS}")
+        address = parse_modem_address(f"{scheme}://{tmp_path}/tty?{options}")
         modem = create_modem(address, RadioParameters(duty_cycle_percent=10), driver)
         task = asyncio.create_task(modem.maintain_connection())
 
@@ -178,7 +178,7 @@ def test_meshcore_is_configured_and_reports_signals_frame_ends_and_battery(tmp_p
             (b"first", None),
             (b"second", None),
         ]
-        assert modem.get_status()["modem_failed_frame_count"] == 2
+        assert modem.readings["failed_frame_count"] == modem.readings["output_overflow_count"] == 1
 
     with MeshCore(tmp_path / "tty") as device:
         run_with_driver("meshcore", check_modem)
@@ -210,6 +210,8 @@ def test_meshcore_is_configured_again_after_a_silent_restart_or_stall(tmp_path, 
         ({0x09: b"\xf1\x02"}, "error 0x02: invalid parameter"),
         ({0x0B: bytes.fromhex("8b 08e6d333 48e80100 09 05")}, "spreading_factor=9, expected 10"),
         ({0x0C: b"\x8c\x16"}, "power_dbm=22, expected 14"),
+        ({0x11: b"\x91\x01\x00"}, "MeshCore 1.19.0 or later"),
+        ({0x0F: b"\x8f" + (5770).to_bytes(4, "little")}, "airtime_ms=5770 for 255 bytes, expected 2361"),
     ],
 )
 def test_meshcore_that_refuses_a_setting_gets_no_frame(tmp_path, run_with_driver, responses, expected_error):
@@ -222,6 +224,132 @@ def test_meshcore_that_refuses_a_setting_gets_no_frame(tmp_path, run_with_driver
         run_with_driver("meshcore", check_modem)
 
 
+def test_restarted_meshcore_gets_no_frame_before_its_settings(tmp_path, run_with_driver, monkeypatch):
+    def check_modem(modem, node, transmit_frame):
+        wait_until(lambda: modem.readings)
+        device.settings[0x0B] = bytes(10)
+        transmit_frame(b"lost")
+        wait_until(lambda: any(device.settings[0x0B]) and modem.is_connected)
+        transmit_frame(b"sent")
+        wait_until(lambda: (0, b"sent") in device.commands)
+        assert device.unconfigured_frame_count == 0
+
+    monkeypatch.setattr(meshcore, "POLL_INTERVAL_S", TIMEOUT_S)
+    with MeshCore(tmp_path / "tty") as device:
+        run_with_driver("meshcore", check_modem)
+
+
+def test_meshcore_frame_waits_for_a_timely_confirmation(tmp_path, run_with_driver, monkeypatch):
+    def check_modem(modem, node, transmit_frame):
+        wait_until(lambda: modem.readings)
+        monkeypatch.setattr(meshcore, "CONFIRMATION_TIMEOUT_S", 0)  # Every answer is late.
+        transmit_frame(b"out")
+        wait_until(lambda: device.commands.count((6, b"\x0b")) >= 5)
+        assert (0, b"out") not in device.commands
+        monkeypatch.setattr(meshcore, "CONFIRMATION_TIMEOUT_S", TIMEOUT_S)
+        wait_until(lambda: (0, b"out") in device.commands)
+
+    with MeshCore(tmp_path / "tty") as device:
+        run_with_driver("meshcore", check_modem)
+
+
+def test_meshcore_is_rebooted_after_three_consecutive_failures(tmp_path, run_with_driver):
+    def check_modem(modem, node, transmit_frame):
+        wait_until(lambda: modem.is_connected)
+        device.send_frames(*((6, bytes([0xF8, result])) for result in (0, 0, 1, 0, 0)))
+        wait_until(lambda: node.handle_modem_ready.call_count == 5)
+        transmit_frame(b"out")
+        wait_until(lambda: (0, b"out") in device.commands)
+        assert (6, b"\x18") not in device.commands
+        device.send_to_host(6, b"\xf8\x00")
+        wait_until(lambda: device.commands.count((6, b"\x11")) == 2 and modem.is_connected)
+        assert device.commands.count((6, b"\x18")) == 1
+
+    with MeshCore(tmp_path / "tty") as device:
+        run_with_driver("meshcore", check_modem)
+
+
+def test_meshcore_busy_error_after_a_second_frame_is_a_failed_frame(tmp_path, run_with_driver):
+    def check_modem(modem, node, transmit_frame):
+        wait_until(lambda: modem.is_connected)
+        for frame in b"first", b"second":
+            transmit_frame(frame)
+            wait_until(lambda frame=frame: (0, frame) in device.commands)
+        device.send_to_host(6, b"\xf1\x07")
+        assert wait_until(lambda: modem.readings.get("failed_frame_count")) == 1
+        assert "output_overflow_count" not in modem.readings
+
+    with MeshCore(tmp_path / "tty") as device:
+        run_with_driver("meshcore", check_modem)
+
+
+def test_meshcore_gets_an_early_agc_reset_and_few_battery_queries(tmp_path, run_with_driver, monkeypatch):
+    def check_modem(modem, node, transmit_frame):
+        wait_until(lambda: device.commands.count((6, b"\x13")) >= 2)
+        requests = [payload.hex() for command, payload in device.commands if command == 6]
+        assert [request for request in requests if request.startswith("1c")] == ["1c0400", "1c2000"]
+        first_index = requests.index("13")
+        assert requests[first_index : requests.index("13", first_index + 1)].count("0b") == 12
+
+    monkeypatch.setattr(meshcore, "POLL_INTERVAL_S", 0.05)
+    monkeypatch.setattr(lora_modem, "_UNANSWERED_POLL_COUNT_MAX", 1000)
+    with MeshCore(tmp_path / "tty") as device:
+        run_with_driver("meshcore", check_modem)
+
+
+@pytest.mark.parametrize(
+    ("power_options", "expected_powers_dbm"),
+    [("14&power_max_dbm=8", [8]), ("5&power_max_dbm=8", [5]), ("19", [17, 19])],
+)
+def test_meshcore_power_has_a_limit_and_a_fallback(
+    tmp_path, run_with_driver, power_options, expected_powers_dbm
+):
+    options = LORA_OPTIONS.replace("power_dbm=14", f"power_dbm={power_options}")
+    with MeshCore(tmp_path / "tty") as device:
+        run_with_driver("meshcore", lambda modem, *_: wait_until(lambda: modem.is_connected), options)
+    requests = [payload for command, payload in device.commands if command == 6]
+    assert [request[1] for request in requests if request[0] == 0x0A] == expected_powers_dbm
+
+
+def test_meshcore_with_a_stored_bandwidth_that_no_chip_has_is_not_used(tmp_path, run_with_driver):
+    def check_modem(modem, node, transmit_frame):
+        assert "bandwidth_hz is 150000" in wait_until(lambda: modem.connection.error)
+
+    with MeshCore(tmp_path / "tty") as device:
+        run_with_driver("meshcore", check_modem, LORA_OPTIONS.replace("125000", "150000"))
+    assert device.commands == []
+
+
+@pytest.mark.parametrize(("retained_units", "expected_units"), [(0, [400, 700, 1000]), (600, [400, 1000])])
+def test_rnode_duty_cycle_counts_airtime_from_before_a_reconnection(
+    tmp_path, run_with_driver, monkeypatch, retained_units, expected_units
+):
+    def report_airtime(time_s, units):
+        monkeypatch.setattr(rnode, "get_uptime_s", lambda: time_s)
+        device.send_to_host(0x25, bytes(2) + units.to_bytes(2) + bytes(7))
+
+    def list_limits():
+        return [int.from_bytes(payload) for command, payload in device.commands if command == 0x0C][1:]
+
+    def check_modem(modem, node, transmit_frame):
+        wait_until(lambda: modem.is_connected)
+        report_airtime(0, 600)
+        wait_until(lambda: modem.readings.get("airtime_percent") == 6)
+        device.send_to_host(0x55, b"\xf8")
+        wait_until(lambda: device.commands.count(SETUP_COMMANDS[-1]) == 2 and modem.is_connected)
+        for time_s, expected_percent in (
+            (0, 6),
+            (1800, 3 + retained_units / 200),
+            (3600, retained_units / 100),
+        ):
+            report_airtime(time_s, retained_units)
+            wait_until(lambda expected=expected_percent: modem.readings.get("airtime_percent") == expected)
+        wait_until(lambda: list_limits() == expected_units)
+
+    with RNode(tmp_path / "tty") as device:
+        run_with_driver("rnode", check_modem)
+
+
 def test_meshcore_without_a_battery_sensor_stays_connected(tmp_path, run_with_driver, monkeypatch):
     def check_modem(modem, node, transmit_frame):
         wait_until(lambda: device.commands.count((6, b"\x13")) >= 3)
@@ -229,6 +357,7 @@ def test_meshcore_without_a_battery_sensor_stays_connected(tmp_path, run_with_dr
         assert "modem_battery_voltage_v" not in modem.get_status()
 
     monkeypatch.setattr(meshcore, "POLL_INTERVAL_S", 0.05)
+    monkeypatch.setattr(meshcore, "_BATTERY_POLL_COUNT", 1)
     with MeshCore(tmp_path / "tty", {0x13: b"\xf1\x03"}) as device:
         run_with_driver("meshcore", check_modem)
 
@@ -274,7 +403,7 @@ def test_message_and_proof_cross_an_rnode_and_a_serial_tnc(tmp_path, hub_port, b
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("modem", ["meshcore", "rnode", "plain"])
+@pytest.mark.parametrize("modem", ["meshcore", "rnode", "plain", "sx126x"])
 def test_nodes_on_the_serial_channel_survive_unplugging(tmp_path, hub_port, base, modem):
     def plug_modems():
         arguments = "channel", "--modem", modem, "--directory", tmp_path / "ports", "--count", 2

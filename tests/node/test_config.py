@@ -48,6 +48,9 @@ def create_relay_settings(frequency_hz, stated_percent, format_version=2, scheme
         (868_100_000, 1, 2, 1),
         (868_100_000, 100, 1, 100),
         (915_000_000, None, 2, 100),
+        (433_175_000, None, 2, 10),
+        (433_175_000, 100, 2, 100),
+        (435_000_000, None, 2, 100),
     ],
 )
 def test_duty_cycle_follows_the_frequency(

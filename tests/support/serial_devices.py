@@ -85,14 +85,19 @@ class MeshCore(SerialTnc):
         super().__init__(path)
         self.responses = dict(responses)
         self.settings = {0x0B: bytes(10), 0x0C: b"\x00", 0x11: b"\x02\x00", 0x13: b"\x04\x10"}  # By query.
+        self.settings[0x0F] = (2361).to_bytes(4, "little")  # Milliseconds for 255 bytes at SF10 and 125 kHz.
         self.is_responding = True
+        self.unconfigured_frame_count = 0
 
     def handle_command(self, command, payload):
+        self.unconfigured_frame_count += command == 0 and not any(self.settings[0x0B])
         if command != 0x06 or not self.is_responding:
             return
         subcommand = payload[0]
         if subcommand in self.settings:
             response = bytes([subcommand + 0x80]) + self.settings[subcommand]
-        else:
+        elif subcommand in (0x09, 0x0A):
             self.settings[subcommand + 2], response = payload[1:], b"\xf0"
+        else:
+            response = b"\xf0"
         self.send_to_host(0x06, self.responses.get(subcommand, response))

@@ -5,7 +5,7 @@ from support.channel import Channel
 from support.simulation import create_simulation
 
 from ridgemesh.core.ports import RadioParameters
-from ridgemesh.node.modem_settings import describe_lora_modem
+from ridgemesh.node.modem_timing import describe_lora_modem
 from ridgemesh.testbed.sim.modems import LORA_SETTINGS, describe_modem
 
 SYMBOL_S = 0.008192
@@ -20,6 +20,11 @@ SLOT_S = 12 * SYMBOL_S
         ("meshcore", 10, 255, 16 + 12.25 + 260),
         ("meshcore", 8, 50, 32 + 12.25 + 65),
         ("meshcore", 12, 50, 16 + 12.25 + 50),
+        ("meshcore", 6, 50, 32 + 14.25 + 90),
+        ("meshcore", 11, 50, 16 + 12.25 + 60),
+        ("sx126x", 10, 50, 8 + 12.25 + 55),
+        ("rnode", 11, 49, 18 + 12.25 + 50),  # Without low data rate optimization.
+        ("rnode", 12, 49, 18 + 12.25 + 50),
         ("rnode", 10, 48, 18 + 12.25 + 50),
         ("rnode", 10, 49, 18 + 12.25 + 55),
         ("rnode", 10, 254, 18 + 12.25 + 260),
@@ -40,6 +45,41 @@ def test_descriptions_state_who_controls_access():
     assert (meshcore.mtu_bytes, meshcore.is_persistence_honored, meshcore.access_delay_s) == (255, True, 0)
     assert not rnode.is_persistence_honored
     assert rnode.access_delay_s == pytest.approx(8.5 * SLOT_S)
+
+
+@pytest.mark.parametrize(("spreading_factor", "expected_slot_s"), [(7, 0.024), (9, 0.049152), (12, 0.1)])
+def test_rnode_slot_is_limited(spreading_factor, expected_slot_s):
+    lora = LORA_SETTINGS._replace(spreading_factor=spreading_factor)
+    assert describe_lora_modem("rnode", lora, RadioParameters()).csma_slot_s == pytest.approx(expected_slot_s)
+
+
+def test_rnode_rounds_the_bandwidth_up():
+    parameters = describe_lora_modem("rnode", LORA_SETTINGS._replace(bandwidth_hz=150_000), RadioParameters())
+    assert parameters.bitrate_bps == pytest.approx(1953.125)
+
+
+@pytest.mark.parametrize(
+    ("earlier_frames", "margin_db", "is_sensed"),
+    [
+        ([], 10, True),
+        ([(0.9, "b", b"x")], 30, False),
+        ([(0.9, "c", b"x")], 25.9, False),
+        ([(0.9, "c", b"x")], 26, True),
+    ],
+)
+def test_sx126x_senses_only_a_frame_whose_preamble_it_received(earlier_frames, margin_db, is_sensed):
+    channel = Channel(("a", "b", margin_db, 0), ("c", "b", 20, 0), modem="sx126x")
+    channel.modems["a"].configure_access(255, 0.1, True)
+    channel.transmit_frames(*earlier_frames, (1, "a", bytes(255)), (2, "b", b"y"))
+    assert channel.start_times_s["b"][-1] == pytest.approx(1 + 280.25 * SYMBOL_S if is_sensed else 2)
+
+
+def test_sx126x_retunes_in_10_ms():
+    channel = Channel(("a", "b", 20, 0), modem="sx126x", frequency_count=2)
+    for name in "ab":
+        channel.modems[name].tune_frequency(1)
+    channel.transmit_frames((0, "a", b"x"))
+    assert (channel.start_times_s["a"], channel.hosts["b"].frames) == ([0.01], [b"x"])
 
 
 @pytest.mark.parametrize("modem", ["meshcore", "rnode"])
@@ -102,10 +142,10 @@ def test_rnode_sends_its_whole_queue_back_to_back():
     assert start_times_s[-1] - start_times_s[0] == pytest.approx(199 * 80.25 * SYMBOL_S)
 
 
-@pytest.mark.parametrize("modem", ["plain", "meshcore", "rnode"])
+@pytest.mark.parametrize("modem", ["plain", "meshcore", "rnode", "sx126x"])
 def test_message_is_proven_through_a_relay(modem):
     simulation = create_simulation(relay_count=1, modem=modem)
-    assert simulation.scenario.radio.latency_s == 0.015
+    assert simulation.scenario.radio.latency_s == (0.001 if modem == "sx126x" else 0.015)
     message = simulation.handhelds[0].send_text(simulation.coordinators[0].address, "Segment 3 clear")
     simulation.advance_time(300)
     assert simulation.handhelds[0].get_status(message).name == "DELIVERED"

@@ -5,6 +5,7 @@ from pathlib import Path
 import click
 
 from ridgemesh.cli.listen_option import create_listen_option
+from ridgemesh.core.ports import FREQUENCY_COUNT_MAX
 from ridgemesh.node.config import TcpAddress
 from ridgemesh.testbed.sim.modems import MODEM_CLASSES
 
@@ -26,7 +27,17 @@ from ridgemesh.testbed.sim.modems import MODEM_CLASSES
 @click.option(
     "--count", type=click.IntRange(1, 64), default=8, show_default=True, help="With --modem: number of ports."
 )
-def command(address: TcpAddress, modem: str | None, directory: Path, count: int) -> None:
+@click.option(
+    "--frequencies",
+    "frequency_count",
+    type=click.IntRange(1, FREQUENCY_COUNT_MAX),
+    default=1,
+    show_default=True,
+    help="With --modem sx126x: number of frequencies in each URL.",
+)
+def command(
+    address: TcpAddress, modem: str | None, directory: Path, count: int, frequency_count: int
+) -> None:
     """Simulate a radio channel, to run nodes without modems.
 
     Each KISS TCP connection, or each serial port with --modem, gets a 1 kbit/s modem that is in range of all
@@ -43,7 +54,7 @@ def command(address: TcpAddress, modem: str | None, directory: Path, count: int)
     async def serve_channel() -> None:
         with ExitStack() as resources:
             if modem:
-                for url in open_serial_channel(modem, directory, count, Random(), resources):
+                for url in open_serial_channel(modem, directory, count, frequency_count, Random(), resources):
                     click.echo(url)
             else:
                 server = ChannelServer(Random())

@@ -10,7 +10,7 @@ import click
 from ridgemesh.cli.standard_output import discard_unwritable_output
 from ridgemesh.core.errors import ERROR_EXIT_CODE, InputError, StorageError
 
-# Each name is a module of this package that defines a click command named `command`.
+# Each name, with _ for -, is a module of this package that defines a click command named `command`.
 SUBCOMMAND_NAMES = (
     "demo",
     "provision",
@@ -22,6 +22,7 @@ SUBCOMMAND_NAMES = (
     "hub",
     "post",
     "channel",
+    "modem-check",
     "console",
     "send",
     "inbox",
@@ -65,7 +66,7 @@ class _LazyGroup(click.Group):
     def get_command(self, ctx: click.Context, cmd_name: str) -> click.Command | None:
         if cmd_name not in SUBCOMMAND_NAMES:
             return None
-        command: click.Command = import_module(f"ridgemesh.cli.{cmd_name}").command
+        command: click.Command = import_module(f"ridgemesh.cli.{cmd_name.replace('-', '_')}").command
         return command
 
     def invoke(self, ctx: click.Context) -> Any:

@@ -7,8 +7,10 @@ import click
 
 from ridgemesh.core.errors import InputError
 from ridgemesh.crypto.roster import Role
-from ridgemesh.node.config import UPLINK_ROLES
+from ridgemesh.node.config import UPLINK_ROLES, ModemAddress
 from ridgemesh.node.config_file import FORMAT_VERSION, format_toml_value, parse_shared_config
+from ridgemesh.node.modem_limits import find_bandwidth_error, list_modem_warnings
+from ridgemesh.node.modem_settings import CHIP_POWER_SCHEMES, SAFE_POWER_DBM, parse_modem_settings
 
 
 def add_setting_options(command: Callable[..., None]) -> Callable[..., None]:
@@ -50,10 +52,36 @@ def format_settings(
         key, value = match.groups()
         is_toml = re.fullmatch(r"""true|false|-?\d+(\.\d+)?|["'\[].*""", value)
         values[key] = value if is_toml else format_toml_value(value)
-    lines = ["# Settings of the nodes that are added from now on.", f"format = {FORMAT_VERSION}"]
-    settings = "\n".join([*lines, *(f"{key} = {value}" for key, value in values.items()), ""])
+    address = None
     for role in sorted(set(roles)):
         if role in UPLINK_ROLES and "backbone.hubs" not in values:
             raise InputError(f"a {role.name.lower()} requires --hub HOST:PORT")
-        parse_shared_config(settings, role)
-    return settings
+        address = parse_shared_config(_format_values(values), role).modem or address
+    if address:
+        values["radio.modem"] = format_toml_value(_review_modem(address))
+    return _format_values(values)
+
+
+def _format_values(values: dict[str, str]) -> str:
+    lines = ["# Settings of the nodes that are added from now on.", f"format = {FORMAT_VERSION}"]
+    return "\n".join([*lines, *(f"{key} = {value}" for key, value in values.items()), ""])
+
+
+def _review_modem(address: ModemAddress) -> ModemAddress:
+    """Apply the rules from which a stored configuration is exempt, and return `address` with a safe power."""
+    settings = parse_modem_settings(*address)
+    if (lora := settings.lora) is None:
+        return address
+    if error := find_bandwidth_error(lora):
+        raise InputError(f"radio.modem: {error}")
+    warnings = list_modem_warnings(address.scheme, lora)
+    is_unlimited = address.scheme in CHIP_POWER_SCHEMES and settings.power_max_dbm is None
+    if is_unlimited and lora.power_dbm > SAFE_POWER_DBM:
+        address = address._replace(target=f"{address.target}&power_max_dbm={SAFE_POWER_DBM}")
+        warnings.append(
+            f"power_dbm={lora.power_dbm} can destroy a board's amplifier, so the modem's URL now has "
+            f"power_max_dbm={SAFE_POWER_DBM}; raise that to the limit from the board's data sheet"
+        )
+    for warning in warnings:
+        click.echo(f"Warning: {warning}", err=True)
+    return address

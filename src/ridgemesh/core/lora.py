@@ -4,6 +4,18 @@ import math
 from typing import NamedTuple
 
 MARGIN_DB_MAX = 31  # Signal reports saturate here on every modem.
+BANDWIDTHS_HZ = (
+    7_800,
+    10_400,
+    15_600,
+    20_800,
+    31_250,
+    41_700,
+    62_500,
+    125_000,
+    250_000,
+    500_000,
+)  # Below 1 GHz.
 SNR_DB_MAX = 10  # A receiver reports about this for every stronger signal.
 
 _SNR_LINEAR_DB_MAX = 7  # Above this, the reported SNR may understate the signal.
@@ -25,9 +37,13 @@ class LoraSettings(NamedTuple):
         return (1 << self.spreading_factor) / self.bandwidth_hz
 
     @property
+    def is_low_data_rate(self) -> bool:
+        return self.symbol_s >= _LOW_DATA_RATE_SYMBOL_S
+
+    @property
     def block_bits(self) -> int:
         """The payload of `coding_rate` symbols. Low data rate optimization takes two bits from a symbol."""
-        return 4 * (self.spreading_factor - 2 * (self.symbol_s >= _LOW_DATA_RATE_SYMBOL_S))
+        return 4 * (self.spreading_factor - 2 * self.is_low_data_rate)
 
     @property
     def bitrate_bps(self) -> float:
@@ -49,7 +65,10 @@ class LoraSettings(NamedTuple):
 
     def compute_payload_s(self, size_bytes: float) -> float:
         """Return the rest of the airtime of a packet of `size_bytes`."""
-        block_count = math.ceil((8 * size_bytes - 4 * self.spreading_factor + 44) / self.block_bits)
+        overhead_bits = 44 if self.spreading_factor >= 7 else 36
+        block_count = math.ceil(
+            (8 * size_bytes - 4 * self.spreading_factor + overhead_bits) / self.block_bits
+        )
         return max(block_count, 0) * self.coding_rate * self.symbol_s
 
     def compute_margin_db(self, snr_db: float, rssi_dbm: float | None) -> float:

@@ -17,12 +17,8 @@ from ridgemesh.node.config import (
     NodeConfig,
     TcpAddress,
 )
-from ridgemesh.node.modem_settings import (
-    TNC_PARAMETERS,
-    check_frequency_count,
-    get_default_duty_cycle_percent,
-    parse_modem_settings,
-)
+from ridgemesh.node.modem_limits import check_modem, get_default_duty_cycle_percent
+from ridgemesh.node.modem_settings import TNC_PARAMETERS, parse_modem_settings
 from ridgemesh.node.settings import PREREQUISITE_KEYS, SETTINGS
 from ridgemesh.node.validation import convert_input
 
@@ -111,7 +107,7 @@ def _create_config(document: dict[str, Any]) -> NodeConfig:
         values["duty_cycle_percent"] = _select_duty_cycle(modem, values.get("duty_cycle_percent"), version)
     radio = replace(TNC_PARAMETERS, **{name: values.pop(name) for name in _RADIO_FIELD_NAMES & values.keys()})
     if modem:
-        check_frequency_count(parse_modem_settings(*modem), radio)
+        check_modem(parse_modem_settings(*modem), radio)
     return NodeConfig(radio=radio, **values)
 
 

@@ -1,7 +1,7 @@
 """What the drivers of LoRa modems share: a set-up dialogue, timing that needs no settings, signal reports."""
 
 import asyncio
-from collections.abc import Mapping
+from collections.abc import Iterator, Mapping
 from enum import IntEnum
 
 from ridgemesh.core.ports import RadioParameters
@@ -9,7 +9,7 @@ from ridgemesh.daemon.devices.kiss import SIGNAL_UNITS_PER_DB, KissDecoder
 from ridgemesh.daemon.devices.modem import READ_SIZE_BYTES, KissModem
 from ridgemesh.daemon.driver import NodeDriver
 from ridgemesh.node.config import ModemAddress
-from ridgemesh.node.modem_settings import RNODE_MTU_BYTES, describe_lora_modem
+from ridgemesh.node.modem_timing import RNODE_MTU_BYTES, describe_lora_modem
 
 BOOT_DELAY_S = 2.0  # Opening the port resets many boards.
 RESPONSE_TIMEOUT_S = 3.0
@@ -48,7 +48,7 @@ class LoraModem(KissModem):
     async def _exchange_commands(
         self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter, requests: Mapping[IntEnum, bytes]
     ) -> dict[int, bytes]:
-        """Send `requests` and return the latest response to each command."""
+        """Send `requests`, and return the latest response to each command once all are answered."""
         writer.write(b"".join(self._encode_request(*request) for request in requests.items()))
         decoder = KissDecoder(RNODE_MTU_BYTES)
         responses: dict[int, bytes] = {}
@@ -66,7 +66,9 @@ class LoraModem(KissModem):
             ) from None
         return responses
 
-    async def _poll_device(self, request: bytes, interval_s: float, queued_frame_count: int) -> None:
+    async def _poll_device(
+        self, requests: Iterator[bytes], interval_s: float, queued_frame_count: int
+    ) -> None:
         """Return only by raising `TimeoutError`. A host that was paused has missed at most one answer.
 
         The device need not answer while it transmits up to `queued_frame_count` frames.
@@ -76,7 +78,7 @@ class LoraModem(KissModem):
         self._unanswered_poll_count = 0
         while self._unanswered_poll_count < count_max:
             self._unanswered_poll_count += 1
-            self._write_bytes(request)
+            self._write_bytes(next(requests))
             await asyncio.sleep(interval_s)
         raise TimeoutError(f"{self.firmware_name} modem has not responded for {count_max * interval_s:g} s")
 

@@ -1,8 +1,9 @@
-"""A KISS modem on a TCP connection or a serial port."""
+"""What all modem drivers share, and a KISS modem on a TCP connection or a serial port."""
 
 import asyncio
 import socket
 import termios
+from abc import ABC, abstractmethod
 from dataclasses import replace
 
 from ridgemesh.core.ports import RadioParameters
@@ -23,7 +24,7 @@ READ_SIZE_BYTES = 2048
 WRITE_BUFFER_BYTES_MAX = 4096
 
 
-class KissModem:
+class ModemDriver(ABC):
     """A `ModemPort`. A frame transmitted while disconnected is lost, as it could be on air.
 
     The attribute `parameters` describes the channel as the node sees it, inside any encapsulation.
@@ -33,19 +34,9 @@ class KissModem:
         self.address = address
         self.settings = parse_modem_settings(*address)
         self.connection = Reconnector(f"modem {address}")
-        self._encapsulation = create_encapsulation(self.settings)
-        overhead_bytes = self._encapsulation.overhead_bytes_max
-        self.parameters = replace(
-            parameters,
-            mtu_bytes=parameters.mtu_bytes - overhead_bytes,
-            preamble_s=parameters.get_airtime_s(overhead_bytes),
-        )
-        self._mtu_bytes = parameters.mtu_bytes
-        self._driver = driver
-        self._writer: asyncio.StreamWriter | None = None
-        self._access_commands = self._frequency_command = b""
-        self._margin_db: float | None = None
+        self.parameters = parameters
         self.readings: dict[str, float] = {}  # What the device has reported on this connection.
+        self._driver = driver
 
     @property
     def is_connected(self) -> bool:
@@ -58,6 +49,39 @@ class KissModem:
             "modem_error": self.connection.error,
             **{f"modem_{name}": value for name, value in self.readings.items()},
         }
+
+    async def maintain_connection(self) -> None:
+        """Receive frames, and reconnect after every failure, until cancelled."""
+        await self.connection.run_forever(self._serve_connection)
+
+    @abstractmethod
+    def transmit_frame(self, frame: bytes) -> None: ...
+
+    @abstractmethod
+    def configure_access(self, persistence: int, slot_s: float, full_duplex: bool) -> None: ...
+
+    @abstractmethod
+    def tune_frequency(self, frequency: int) -> None: ...
+
+    @abstractmethod
+    async def _serve_connection(self) -> None:
+        """Open and configure the device, and serve it until it closes or raises `OSError`."""
+
+
+class KissModem(ModemDriver):
+    def __init__(self, address: ModemAddress, parameters: RadioParameters, driver: NodeDriver) -> None:
+        super().__init__(address, parameters, driver)
+        self._encapsulation = create_encapsulation(self.settings)
+        overhead_bytes = self._encapsulation.overhead_bytes_max
+        self.parameters = replace(
+            parameters,
+            mtu_bytes=parameters.mtu_bytes - overhead_bytes,
+            preamble_s=parameters.get_airtime_s(overhead_bytes),
+        )
+        self._mtu_bytes = parameters.mtu_bytes
+        self._writer: asyncio.StreamWriter | None = None
+        self._access_commands = self._frequency_command = b""
+        self._margin_db: float | None = None
 
     def transmit_frame(self, frame: bytes) -> None:
         self._write_bytes(encode_kiss_frame(KissCommand.DATA, self._encapsulation.wrap_frame(frame)))
@@ -78,10 +102,6 @@ class KissModem:
         if frequency or self._frequency_command:  # A modem that never leaves frequency 0 gets no command.
             self._frequency_command = encode_kiss_frame(KissCommand.FREQUENCY, bytes([frequency]))
             self._write_bytes(self._frequency_command)
-
-    async def maintain_connection(self) -> None:
-        """Receive frames, and reconnect after every failure, until cancelled."""
-        await self.connection.run_forever(self._serve_connection)
 
     async def _open_streams(self) -> Streams:
         if self.address.scheme == "kiss+tcp":

@@ -4,12 +4,16 @@ Its READY only answers a poll for room in its queue, and says nothing of a frame
 """
 
 import asyncio
+import math
 from enum import IntEnum
+from itertools import repeat
 
 from ridgemesh.core.lora import LoraSettings
 from ridgemesh.daemon.devices.kiss import KissCommand, encode_kiss_frame
 from ridgemesh.daemon.devices.lora_modem import LoraModem
+from ridgemesh.daemon.host import get_uptime_s
 from ridgemesh.daemon.tasks import wait_for_first
+from ridgemesh.radio.duty_cycle import WINDOW_S
 
 DETECT_REQUEST = b"\x73"
 DETECT_RESPONSE = b"\x46"
@@ -20,6 +24,8 @@ RSSI_OFFSET_DB = 157
 POLL_INTERVAL_S = 5.0
 
 _QUEUED_FRAME_COUNT_MAX = 32  # What a node writes in 6 minutes of busy channel. They leave back to back.
+_UNITS_PER_PERCENT = 100
+_CHANNEL_REPORT_BYTES = 11
 _FIRMWARE_VERSION_MIN = (1, 52)
 _FREQUENCY_TOLERANCE_HZ = 100
 _ERROR_NAMES = {
@@ -42,6 +48,7 @@ class RNodeCommand(IntEnum):
     DETECT = 0x08
     LONG_AIRTIME_LIMIT = 0x0C
     RSSI = 0x23
+    CHANNEL_REPORT = 0x25
     BATTERY = 0x27
     FIRMWARE_VERSION = 0x50
     RESET = 0x55
@@ -74,6 +81,11 @@ class RNodeModem(LoraModem):
 
     firmware_name = "RNode"
     _rssi_dbm: int | None = None  # Of the next frame, which the RSSI and then the SNR precede.
+    # Shares of the last hour's airtime, in the firmware's units.
+    _used_units = 0  # As of the latest report, including what the firmware had lost.
+    _lost_units, _lost_at_s = 0, -math.inf  # Missing from the firmware's history since its set-up.
+    _is_first_report = True
+    _limit_units = 0
 
     def configure_access(self, persistence: int, slot_s: float, full_duplex: bool) -> None:
         """Do nothing: the firmware controls channel access, and reads these commands as LoRa settings."""
@@ -97,8 +109,8 @@ class RNodeModem(LoraModem):
         # While the radio is on, a device that was saved in TNC mode echoes settings without applying them.
         await self._exchange_commands(reader, writer, {RNodeCommand.RADIO_STATE: RADIO_OFF})
         # The node cannot see when queued frames leave, so the firmware applies the duty cycle too.
-        limit = round(self.parameters.duty_cycle_percent * 100).to_bytes(2)
-        writer.write(encode_kiss_frame(RNodeCommand.LONG_AIRTIME_LIMIT, limit))
+        self._limit_units, self._is_first_report = self._compute_limit_units(self._used_units), True
+        writer.write(encode_kiss_frame(RNodeCommand.LONG_AIRTIME_LIMIT, self._limit_units.to_bytes(2)))
         requests = encode_rnode_settings(self._lora) | {RNodeCommand.RADIO_STATE: RADIO_ON}
         responses = await self._exchange_commands(reader, writer, requests)
         for command, request in requests.items():
@@ -110,7 +122,24 @@ class RNodeModem(LoraModem):
     async def _poll_radio_state(self) -> None:
         await asyncio.sleep(POLL_INTERVAL_S)  # The set-up has just confirmed the state.
         request = encode_kiss_frame(RNodeCommand.RADIO_STATE, RADIO_STATE_QUERY)
-        await self._poll_device(request, POLL_INTERVAL_S, _QUEUED_FRAME_COUNT_MAX)
+        await self._poll_device(repeat(request), POLL_INTERVAL_S, _QUEUED_FRAME_COUNT_MAX)
+
+    def _compute_limit_units(self, lost_units: int) -> int:
+        percent = self.parameters.duty_cycle_percent
+        return max(1, round(percent * _UNITS_PER_PERCENT) - lost_units * (percent < 100))  # 0 is no limit.
+
+    def _handle_airtime_report(self, reported_units: int) -> None:
+        """Switching the radio off clears an ESP32's history, so subtract that airtime over an hour."""
+        now_s = get_uptime_s()
+        if self._is_first_report:
+            self._is_first_report = False
+            self._lost_units, self._lost_at_s = max(0, self._used_units - reported_units), now_s
+        lost_units = math.ceil(self._lost_units * max(0, 1 - (now_s - self._lost_at_s) / WINDOW_S))
+        self._used_units = reported_units + lost_units
+        self.readings["airtime_percent"] = self._used_units / _UNITS_PER_PERCENT
+        if (limit_units := self._compute_limit_units(lost_units)) != self._limit_units:
+            self._limit_units = limit_units
+            self._write_bytes(encode_kiss_frame(RNodeCommand.LONG_AIRTIME_LIMIT, limit_units.to_bytes(2)))
 
     def _handle_frame(self, command: int, payload: bytes) -> None:
         _check_error_frame(command, payload)
@@ -122,6 +151,8 @@ class RNodeModem(LoraModem):
             self._rssi_dbm = payload[0] - RSSI_OFFSET_DB
         elif command == KissCommand.SIGNAL_REPORT and len(payload) == 1:
             self._margin_db = self._compute_margin_db(payload, self._rssi_dbm)
+        elif command == RNodeCommand.CHANNEL_REPORT and len(payload) == _CHANNEL_REPORT_BYTES:
+            self._handle_airtime_report(int.from_bytes(payload[2:4]))
         elif command == RNodeCommand.BATTERY and len(payload) == 2:
             self.readings["battery_percent"] = min(payload[1], 100)
         elif command == KissCommand.DATA:

@@ -56,7 +56,7 @@ def _create_modems(
 
 
 def open_serial_channel(
-    modem: str, directory: Path, count: int, random: Random, resources: ExitStack
+    modem: str, directory: Path, count: int, frequency_count: int, random: Random, resources: ExitStack
 ) -> list[ModemAddress]:
     """Serve `count` modems at `directory`/modem0 and so on until `resources` closes, and return the URLs."""
     with convert_storage_errors(f"create {directory}"):
@@ -65,7 +65,7 @@ def open_serial_channel(
     addresses = []
     for model in modems:
         server = SERIAL_SERVER_CLASSES[modem](model, scheduler)
-        addresses.append(server.open_port(directory / f"modem{model.name}"))
+        addresses.append(server.open_port(directory / f"modem{model.name}", frequency_count))
         resources.callback(server.close_port)
         server.power_on()
     return addresses

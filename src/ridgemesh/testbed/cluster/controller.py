@@ -44,7 +44,7 @@ class _JoinedShard:
 
 @dataclass(slots=True)
 class _RemoteHost:
-    """A `ModemHost`."""
+    """A `ModemHost` and `CarrierObserver`."""
 
     name: str
     connection: ShardConnection
@@ -54,6 +54,9 @@ class _RemoteHost:
 
     def handle_ready(self) -> None:
         self.connection.send_message(ShardMessageType.MODEM_READY, self.name)
+
+    def handle_carrier(self, is_detected: bool) -> None:
+        self.connection.send_message(ShardMessageType.CARRIER, self.name, is_detected)
 
 
 class Controller:

@@ -233,7 +233,8 @@ class ProcessDriver:
             return ModemAddress("kiss+tcp", str(await _open_listener(server.create_connection, resources)))
         serial_server = SERIAL_SERVER_CLASSES[self.scenario.modem](modem, self.scheduler)
         self._modem_servers[name] = serial_server
-        address = serial_server.open_port(self.directory / f"{self.directories[name].name}.tty")
+        path = self.directory / f"{self.directories[name].name}.tty"
+        address = serial_server.open_port(path, self.scenario.radio.frequency_count)
         resources.callback(serial_server.close_port)
         return address
 

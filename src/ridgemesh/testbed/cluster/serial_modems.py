@@ -1,18 +1,11 @@
 """Presents modems of the radio medium on pseudo-terminals, in the serial protocols of their firmware."""
 
-import asyncio
-import os
-import tty
-from contextlib import suppress
-from pathlib import Path
 from urllib.parse import urlencode
 
-from ridgemesh.core.errors import InputError
 from ridgemesh.core.ports import LORA_PACKET_BYTES_MAX
 from ridgemesh.daemon.devices.kiss import (
     SLOT_UNIT_S,
     KissCommand,
-    KissDecoder,
     encode_kiss_frame,
     encode_signal_level,
 )
@@ -34,54 +27,16 @@ from ridgemesh.daemon.devices.rnode import (
     RNodeCommand,
     encode_rnode_settings,
 )
-from ridgemesh.node.config import ModemAddress
-from ridgemesh.testbed.cluster.modem_server import BUFFER_BYTES_MAX, ModemServer
-from ridgemesh.testbed.sim.modems import LORA_SETTINGS
+from ridgemesh.node.modem_settings import TNC_PARAMETERS
+from ridgemesh.testbed.cluster.sx126x_server import Sx126xServer
+from ridgemesh.testbed.cluster.terminal_server import SerialModemServer
+from ridgemesh.testbed.sim.modems import LORA_SETTINGS, describe_modem
 
 BATTERY_VOLTAGE_MV = 3900
 
 _MESHCORE_TRANSMIT_DELAY_S = 0.5
 _RNODE_FIRMWARE_VERSION = bytes([1, 80])
 _LORA_QUERY = f"?{urlencode(LORA_SETTINGS._asdict())}"
-
-
-class SerialModemServer(ModemServer):
-    """A KISS TNC. Its port exists from `open_port` until `close_port`."""
-
-    _scheme, _query = "kiss+serial", ""
-
-    def open_port(self, path: Path) -> ModemAddress:
-        """Create a pseudo-terminal with a symbolic link at `path`, and return the modem's URL."""
-        self._path, self._decoder = path.absolute(), KissDecoder(BUFFER_BYTES_MAX)
-        try:
-            if path.is_symlink():
-                path.unlink()
-            # The terminal stays open here too, or reads would fail while no node has it open.
-            self._controller, self._terminal = os.openpty()
-            path.symlink_to(os.ttyname(self._terminal))
-        except OSError as error:
-            raise InputError(f"cannot create a serial port at {path}: {error.strerror}") from error
-        tty.setraw(self._terminal)
-        os.set_blocking(self._controller, False)
-        asyncio.get_running_loop().add_reader(self._controller, self._read_commands)
-        return ModemAddress(self._scheme, f"{self._path}{self._query}")
-
-    def close_port(self) -> None:
-        self._scheduler.advance_clock()
-        self.modem.power_off()
-        asyncio.get_running_loop().remove_reader(self._controller)
-        os.close(self._controller)
-        os.close(self._terminal)
-        self._path.unlink(missing_ok=True)
-
-    def _read_commands(self) -> None:
-        with suppress(BlockingIOError):
-            for command, data in self._decoder.decode_frames(os.read(self._controller, BUFFER_BYTES_MAX)):
-                self.execute_command(command, data)
-
-    def _write_bytes(self, data: bytes) -> None:
-        with suppress(BlockingIOError):  # A serial line loses what its host does not read.
-            os.write(self._controller, data)
 
 
 class MeshCoreServer(SerialModemServer):
@@ -134,6 +89,9 @@ class MeshCoreServer(SerialModemServer):
             Subcommand.GET_VERSION: bytes([PROTOCOL_VERSION, 0]),
             Subcommand.GET_BATTERY: BATTERY_VOLTAGE_MV.to_bytes(2, "little"),
         }
+        if subcommand == Subcommand.GET_AIRTIME and len(data) == 1:
+            airtime_s = describe_modem("meshcore", TNC_PARAMETERS).get_airtime_s(data[0])
+            answers[subcommand] = int(1000 * airtime_s).to_bytes(4, "little")
         if subcommand in answers:
             return subcommand + RESPONSE_FLAG, answers[subcommand]
         if subcommand == Subcommand.SET_POWER and len(data) == 1:
@@ -142,7 +100,7 @@ class MeshCoreServer(SerialModemServer):
             self._radio_settings = data
         elif subcommand in (Subcommand.SET_POWER, Subcommand.SET_RADIO):
             return Subcommand.ERROR, bytes([ErrorCode.INVALID_PARAMETER])
-        else:
+        elif subcommand != Subcommand.SET_AGC_INTERVAL:
             return Subcommand.ERROR, bytes([ErrorCode.UNKNOWN_COMMAND])
         return Subcommand.DONE, b""
 
@@ -184,4 +142,9 @@ class RNodeServer(SerialModemServer):
             self._write_bytes(encode_kiss_frame(command, answer))
 
 
-SERIAL_SERVER_CLASSES = {"plain": SerialModemServer, "meshcore": MeshCoreServer, "rnode": RNodeServer}
+SERIAL_SERVER_CLASSES = {
+    "plain": SerialModemServer,
+    "meshcore": MeshCoreServer,
+    "rnode": RNodeServer,
+    "sx126x": Sx126xServer,
+}

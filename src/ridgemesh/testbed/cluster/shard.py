@@ -26,6 +26,7 @@ from ridgemesh.testbed.recorder import Recorder
 from ridgemesh.testbed.replayer import EventReplayer
 from ridgemesh.testbed.sim.backbone_network import BackboneNetwork
 from ridgemesh.testbed.sim.medium import DEFAULT_PERSISTENCE, DEFAULT_SLOT_S, ModemHost
+from ridgemesh.testbed.sim.modems import CarrierObserver
 
 START_TIMEOUT_S = 300
 
@@ -168,6 +169,9 @@ class Shard(ProcessDriver):
                     host.receive_frame(frame, margin_db)
                 case [ShardMessageType.MODEM_READY, name] if host := self._modems[name].host:
                     host.handle_ready()
+                case [ShardMessageType.CARRIER, name, is_detected]:
+                    if isinstance(observer := self._modems[name].host, CarrierObserver):
+                        observer.handle_carrier(is_detected)
                 case [ShardMessageType.START]:
                     self._started.set()
                 case [ShardMessageType.REFUSE, reason]:

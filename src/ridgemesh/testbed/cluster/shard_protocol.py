@@ -48,6 +48,7 @@ class ShardMessageType(IntEnum):
     START = auto()
     RECEIVE_FRAME = auto()  # node name, frame, margin
     MODEM_READY = auto()  # node name
+    CARRIER = auto()  # node name, then as `CarrierObserver.handle_carrier`
 
 
 @dataclass(frozen=True)

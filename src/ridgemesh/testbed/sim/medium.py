@@ -23,7 +23,7 @@ DEFAULT_SLOT_S = 0.1
 FREQUENCY_REJECTION_DB = 40  # A frame interferes this much less with one on another frequency.
 
 # Margins are decimal fractions, so a difference of exactly `capture_db` is subject to rounding.
-_MARGIN_TOLERANCE_DB = 1e-9
+MARGIN_TOLERANCE_DB = 1e-9
 _DELIVERY_INTERVAL_MIN_S = 1e-6  # A real-time scheduler may reorder callbacks with equal times.
 
 
@@ -63,7 +63,7 @@ class Signal:
     """One transmission as it arrives at one linked modem."""
 
     frequency: int
-    sensed_at_s: float  # Infinite if the modem has not been tuned to `frequency` since the frame's start.
+    sensed_at_s: float  # Infinite if the modem does not sense it, as on another frequency.
     end_s: float
     level_db: float  # The margin, with the slow offset and `frame_offset_db`.
     frame_offset_db: float
@@ -91,6 +91,7 @@ class SimulatedModem:
     readings: Mapping[str, float] = MappingProxyType({})
     queue_frames_max = 8
     sends_ready = sends_signal_reports = True
+    has_preamble_detector = False
 
     def __init__(self, medium: "Medium", name: str) -> None:
         self.name = name
@@ -244,9 +245,15 @@ class SimulatedModem:
             )
             signal = Signal(frequency, sensed_at_s, end_s, margin_db + offset_db, offset_db, loss, failure)
             transmission.signals[receiver] = signal
+            if receiver.has_preamble_detector:
+                receiver._detect_preamble(signal)
             receiver._signals.append(signal)
             if len(receiver._signals) > 1:
                 receiver._mark_collisions(now_s)
+
+    def _detect_preamble(self, signal: Signal) -> None:
+        """With `has_preamble_detector`, decide whether this modem senses the new `signal`."""
+        raise NotImplementedError
 
     def _mark_collisions(self, now_s: float) -> None:
         """Apply the capture rule. Interference rises only when a signal is added, so that is sufficient."""
@@ -263,7 +270,7 @@ class SimulatedModem:
             interference_db = max(levels_db)
             if self._medium.fading and len(levels_db) > 1:
                 interference_db += 10 * math.log10(sum(10 ** ((x - interference_db) / 10) for x in levels_db))
-            if signal.level_db - interference_db < self._parameters.capture_db - _MARGIN_TOLERANCE_DB:
+            if signal.level_db - interference_db < self._parameters.capture_db - MARGIN_TOLERANCE_DB:
                 signal.failure = "collision"
 
     def _update_signals(self) -> None:

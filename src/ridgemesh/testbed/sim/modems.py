@@ -3,6 +3,7 @@
 import math
 from collections import deque
 from dataclasses import replace
+from typing import Protocol, runtime_checkable
 
 from ridgemesh.core.lora import LoraSettings
 from ridgemesh.core.ports import (
@@ -12,11 +13,12 @@ from ridgemesh.core.ports import (
     RadioParameters,
     get_csma_slot_range,
 )
-from ridgemesh.node.modem_settings import TNC_PARAMETERS, describe_lora_modem
-from ridgemesh.testbed.sim.medium import Medium, Signal, SimulatedModem
+from ridgemesh.node.modem_settings import SAFE_POWER_DBM, TNC_PARAMETERS
+from ridgemesh.node.modem_timing import describe_lora_modem
+from ridgemesh.testbed.sim.medium import MARGIN_TOLERANCE_DB, Medium, ModemHost, Signal, SimulatedModem
 
 # 977 bit/s, in a band without a duty cycle limit.
-LORA_SETTINGS = LoraSettings(915_000_000, 125_000, 14, 10, 5)
+LORA_SETTINGS = LoraSettings(915_000_000, 125_000, SAFE_POWER_DBM, 10, 5)
 
 _MESHCORE_BUSY_TIMEOUT_FACTOR = 1.5  # Of the airtime of the longest frame.
 _TIME_TOLERANCE_S = 1e-9
@@ -122,10 +124,65 @@ class SimulatedRNodeModem(_SimulatedLoraModem):
         return max(packet_loss, super()._compute_frame_loss(link_loss, size_bytes))
 
 
+@runtime_checkable
+class CarrierObserver(Protocol):
+    """A `ModemHost` that emulates the radio chip."""
+
+    def handle_carrier(self, is_detected: bool) -> None:
+        """Handle a detected preamble, or else the end of its frame without a reception."""
+
+
+class SimulatedSx126xModem(_SimulatedLoraModem):
+    """The driver's p-persistent CSMA, which senses only a frame whose preamble the chip has received."""
+
+    has_preamble_detector = True
+    _observer: CarrierObserver | None = None
+
+    def power_on(self, host: ModemHost) -> None:
+        self._observer = host if isinstance(host, CarrierObserver) else None
+        super().power_on(host)
+
+    def power_off(self) -> None:
+        self._observer = None
+        self._abandon_signals()
+        super().power_off()
+
+    def _abandon_signals(self) -> None:
+        for signal in self._signals:
+            signal.sensed_at_s = math.inf
+
+    def _start_transmission(self, now_s: float) -> None:
+        self._abandon_signals()
+        super()._start_transmission(now_s)
+
+    def _detect_preamble(self, signal: Signal) -> None:
+        level_min_db = signal.level_db - self._parameters.capture_db + MARGIN_TOLERANCE_DB
+        now_s = self._scheduler.now_s
+        if signal.failure or any(
+            other.sensed_at_s < math.inf and other.end_s > now_s and other.level_db > level_min_db
+            for other in self._signals
+        ):
+            signal.sensed_at_s = math.inf
+        elif self._observer:
+            self._scheduler.call_at(signal.sensed_at_s, self._report_preamble, signal)
+
+    def _report_preamble(self, signal: Signal) -> None:
+        if self._observer and signal.sensed_at_s < math.inf and signal in self._signals:
+            self._observer.handle_carrier(True)
+
+    def _finish_reception(self, frame: bytes, signal: Signal, margins_db: dict[str, float]) -> str:
+        outcome = super()._finish_reception(frame, signal, margins_db)
+        is_lost = outcome != "received" and signal.sensed_at_s < math.inf
+        if self._observer and is_lost and not self._is_channel_busy(self._scheduler.now_s):
+            self._observer.handle_carrier(False)
+        return outcome
+
+
 MODEM_CLASSES: dict[str, type[SimulatedModem]] = {
     "plain": PlainModem,
     "meshcore": SimulatedMeshCoreModem,
     "rnode": SimulatedRNodeModem,
+    "sx126x": SimulatedSx126xModem,
 }
 
 
