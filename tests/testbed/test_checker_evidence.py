@@ -459,6 +459,23 @@ def test_members_reply_is_excused_only_by_its_own_deferral_behind_a_backlog(
     assert script.count_outcomes() == {expected_outcome: 1}
 
 
+@pytest.mark.parametrize(("is_transmitted", "expected_outcome"), [(True, "forwarded"), (False, "dropped")])
+def test_search_after_a_deferral_leaves_the_reply_with_the_gateway_that_queued_it(
+    script, is_transmitted, expected_outcome
+):
+    script.move_handheld(10, "gateway1")
+    script.send_request(30, "gateway1")
+    script.receive_reply(40, delivery_id=7)
+    script.defer_reply(7, 12)
+    script.receive_reply(45, gateway="gateway1", delivery_id=7)
+    script.receive_reply(46, delivery_id=7)
+    for at_s in 60, 80:  # The first finds it missing at gateway0, whose modem is empty by the second.
+        script.report_status(at_s)
+    if is_transmitted:
+        script.transmit_reply(100, sender="gateway1")
+    assert script.count_outcomes() == {expected_outcome: 1}
+
+
 @pytest.mark.parametrize(
     ("gateway", "handheld", "is_same_link", "expected_outcomes"),
     [

@@ -127,7 +127,8 @@ class ReplyChecker:
             reply = copies[0].reply
             if any(c.retry_at_s and (c.gateway == gateway or c.retry_at_s <= now_s) for c in copies):
                 reply = reply._replace(arrived_at_s=now_s)
-                copies.clear()
+                # The deferral has ended, but another gateway may have queued the reply meanwhile.
+                copies[:] = [c for c in copies if c.retry_at_s is None and c.missing_at_s is None]
             # This gateway is now responsible instead of those that handed the reply on.
             kept_copies = [copy for copy in copies if not copy.recipient]
             copies[:] = [*kept_copies, self._create_copy(reply, gateway, packet, decoded)]
