@@ -1,9 +1,10 @@
 """The cases of `benchmarks/field.py` and their targets. docs/reference/field-benchmark.md describes each."""
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from functools import partial
-from typing import NamedTuple
+from types import MappingProxyType
+from typing import Any, NamedTuple
 
 from field_cases import cells, districts, figures, overloads
 from field_cases.figures import Figure, measure_reference, measure_share, measure_share_difference
@@ -14,11 +15,11 @@ from ridgemesh.testbed.scenario.generator import generate_scenario
 
 _LIGHT_LOAD_MAX = 1000
 _UPLINK_LOSS_LOAD_MAX = 250  # Shares at a higher load are only reported.
-_DIFFERENCE_FORMAT = "+.2%"
+DIFFERENCE_FORMAT = "+.2%"
 
-_ON_TIME = Figure("on_time", measure_share)
+ON_TIME = Figure("on_time", measure_share)
 _REFERENCE = Figure("reference", partial(measure_reference, measure_share))
-_MEDIAN = Figure("median_s", figures.measure_median_s, ".1f")
+MEDIAN = Figure("median_s", figures.measure_median_s, ".1f")
 _EMERGENCIES = Figure("emergency_60_s", partial(measure_share, limit_s=60, is_emergency=True))
 _CONTROL_SHARE = Figure("control_share", figures.measure_control_share)
 _REFUSED_REPLIES = Figure("refused_replies", figures.count_refused_replies, "g", maximum=0, seed_share=1)
@@ -29,6 +30,7 @@ class Case(NamedTuple):
     loads: tuple[int, ...]  # The default messages per hour; empty if the traffic is fixed.
     variants: tuple[Variant, ...]  # The run under test, then any reference run.
     list_own_figures: Callable[[int], list[Figure]]  # Takes the load.
+    settings: Mapping[str, Any] = MappingProxyType({})  # The `GeneratorOptions` that its targets assume.
 
     def list_figures(self, load: int) -> list[Figure]:
         return [*self.list_own_figures(load), _VIOLATIONS]
@@ -37,8 +39,8 @@ class Case(NamedTuple):
 def _list_load_figures(load: int) -> list[Figure]:
     is_light = load <= _LIGHT_LOAD_MAX
     return [
-        _ON_TIME._replace(minimum=ON_TIME_SHARE_MIN, seed_share=1 if is_light else 0.8),
-        _MEDIAN._replace(maximum=10 if is_light else 30),
+        ON_TIME._replace(minimum=ON_TIME_SHARE_MIN, seed_share=1 if is_light else 0.8),
+        MEDIAN._replace(maximum=10 if is_light else 30),
         _EMERGENCIES._replace(minimum=0.99),
         Figure("outsider", partial(figures.measure_group_share, "outsider")),
         Figure("three_or_more_hops", partial(figures.measure_group_share, "three_or_more_hops")),
@@ -48,15 +50,15 @@ def _list_load_figures(load: int) -> list[Figure]:
     ]
 
 
-def _list_fault_figures(load: int) -> list[Figure]:
-    return [_ON_TIME._replace(minimum=0.97), _MEDIAN, _EMERGENCIES, _CONTROL_SHARE]
+def list_fault_figures(load: int) -> list[Figure]:
+    return [ON_TIME._replace(minimum=0.97), MEDIAN, _EMERGENCIES, _CONTROL_SHARE]
 
 
 def _list_comparison_figures(difference_min: float, load: int) -> list[Figure]:
     difference = Figure(
-        "difference", measure_share_difference, _DIFFERENCE_FORMAT, difference_min, seed_share=1
+        "difference", measure_share_difference, DIFFERENCE_FORMAT, difference_min, seed_share=1
     )
-    return [_ON_TIME, _REFERENCE, difference, _MEDIAN, _CONTROL_SHARE]
+    return [ON_TIME, _REFERENCE, difference, MEDIAN, _CONTROL_SHARE]
 
 
 def _list_failure_figures(load: int) -> list[Figure]:
@@ -69,7 +71,7 @@ def _list_failure_figures(load: int) -> list[Figure]:
             Figure(
                 f"{prefix}difference",
                 partial(measure_share_difference, labels=labels),
-                _DIFFERENCE_FORMAT,
+                DIFFERENCE_FORMAT,
                 -0.05,
             ),
         ]
@@ -84,17 +86,17 @@ def _list_uplink_figures(load: int) -> list[Figure]:
         *(Figure(label, partial(measure, labels=[label]), minimum=minimum) for label in labels),
         Figure("partial/uplink", partial(measure, labels=["partial/uplink"])),
         Figure("emergency_300_s", partial(measure, is_emergency=True)),
-        _MEDIAN,
+        MEDIAN,
         _CONTROL_SHARE,
     ]
 
 
 def _list_one_way_figures(load: int) -> list[Figure]:
-    return [_ON_TIME._replace(minimum=0.9, seed_share=1), _MEDIAN]
+    return [ON_TIME._replace(minimum=0.9, seed_share=1), MEDIAN]
 
 
 def _list_driven_figures(load: int) -> list[Figure]:
-    return [Figure("to_driven", partial(measure_share, labels=["driven"]), minimum=0.95), _ON_TIME]
+    return [Figure("to_driven", partial(measure_share, labels=["driven"]), minimum=0.95), ON_TIME]
 
 
 def _list_crowd_figures(load: int) -> list[Figure]:
@@ -114,7 +116,7 @@ def _list_boot_loop_figures(load: int) -> list[Figure]:
         Figure(
             "neighbor_control_ratio", partial(figures.measure_control_ratio, is_neighbors_only=True), ".3f"
         ),
-        _ON_TIME,
+        ON_TIME,
         _REFERENCE,
     ]
 
@@ -127,18 +129,18 @@ def _list_backlog_figures(load: int) -> list[Figure]:
     ]
 
 
-def _list_sos_figures(showing_max_s: int, proof_max_s: int, load: int) -> list[Figure]:
+def _list_sos_figures(showing_max_s: int, proof_max_s: int, margin_s: int, load: int) -> list[Figure]:
     shown = Figure("slowest_shown_s", figures.measure_slowest_showing_s, ".0f", maximum=showing_max_s)
     proven = Figure("slowest_proven_s", figures.measure_slowest_proof_s, ".0f", maximum=proof_max_s)
-    return [
-        *(figure._replace(seed_share=1) for figure in (shown, proven)),
-        *(
-            Figure(
-                f"{name}_over_routine_s", partial(figures.measure_excess, figure.measure), "+.0f", maximum=0
-            )
-            for name, figure in (("median", _MEDIAN), ("slowest", proven))
-        ),
-    ]
+    result = [figure._replace(seed_share=1) for figure in (shown, proven)]
+    # One seed's difference from routine priority has a standard deviation of 7 to 40 s, around about 0.
+    for name, figure, excess_max_s in ("median", MEDIAN, margin_s), ("slowest", proven, 2 * margin_s):
+        measure = partial(figures.measure_excess, figure.measure)
+        result += [
+            Figure(f"{name}_excess_min_s", measure, "+.0f", maximum=0, confidence=0.01),
+            Figure(f"{name}_excess_max_s", measure, "+.0f", maximum=excess_max_s, confidence=0.95),
+        ]
+    return result
 
 
 def _list_outsider_overload_figures(load: int) -> list[Figure]:
@@ -161,22 +163,22 @@ def _list_long_text_figures(load: int) -> list[Figure]:
 def _list_recovery_figures(load: int) -> list[Figure]:
     return [
         Figure("recovered", partial(figures.measure_median_share, labels=["recovered"]), minimum=0.98),
-        _ON_TIME,
+        ON_TIME,
     ]
 
 
 def _list_share_figures(minimum: float, load: int) -> list[Figure]:
-    return [_ON_TIME._replace(minimum=minimum), _MEDIAN]
+    return [ON_TIME._replace(minimum=minimum), MEDIAN]
 
 
 def _list_roaming_figures(load: int) -> list[Figure]:
-    return [Figure("moved", partial(measure_share, labels=["moved"]), minimum=0.9), _ON_TIME]
+    return [Figure("moved", partial(measure_share, labels=["moved"]), minimum=0.9), ON_TIME]
 
 
-def _create_sos_case(handheld_count: int, showing_max_s: int, proof_max_s: int) -> Case:
+def _create_sos_case(handheld_count: int, showing_max_s: int, proof_max_s: int, margin_s: int) -> Case:
     """The reference run has the same messages at routine priority."""
     variants = tuple(Variant(overloads.build_sos_burst, (handheld_count, flag)) for flag in (True, False))
-    return Case((), variants, partial(_list_sos_figures, showing_max_s, proof_max_s))
+    return Case((), variants, partial(_list_sos_figures, showing_max_s, proof_max_s, margin_s))
 
 
 def _create_contention_case(loads: tuple[int, ...], variant: Variant, difference_min: float) -> Case:
@@ -203,8 +205,8 @@ _DISTRICT = Variant(generate_scenario)
 _SWEEP_LOADS = 500, 1000, 4000
 
 STABILITY_CASES = {
-    "sos-12": _create_sos_case(12, 120, 300),
-    "sos-30": _create_sos_case(30, 300, 900),
+    "sos-12": _create_sos_case(12, 120, 300, 10),
+    "sos-30": _create_sos_case(30, 300, 900, 25),
     "outsider-overload": Case(
         (), (Variant(overloads.build_outsider_overload),), _list_outsider_overload_figures
     ),
@@ -222,7 +224,7 @@ CASES = {
     **STABILITY_CASES,
     "load": Case(_SWEEP_LOADS, (_DISTRICT,), _list_load_figures),
     "contention": _create_contention_case(_SWEEP_LOADS, _DISTRICT, -0.01),
-    "faults": Case((4000,), (Variant(districts.build_faults),), _list_fault_figures),
+    "faults": Case((4000,), (Variant(districts.build_faults),), list_fault_figures),
     "gateway-death": _create_failure_case(Role.GATEWAY),
     "relay-death": _create_failure_case(Role.RELAY),
     "uplink-loss": Case((250, 500), (Variant(districts.build_uplink_loss),), _list_uplink_figures),

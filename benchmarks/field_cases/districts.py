@@ -19,6 +19,7 @@ from ridgemesh.crypto.roster import Role
 from ridgemesh.testbed.scenario.district import create_random
 from ridgemesh.testbed.scenario.generator import GeneratorOptions, JsonObject, generate_scenario
 from ridgemesh.testbed.scenario.model import parse_scenario
+from ridgemesh.testbed.scenario.uplinks import list_names
 from ridgemesh.testbed.sim.fading import FIELD_FADING
 
 FAILOVER_S = 60
@@ -39,25 +40,21 @@ CALLOUT_TEXT = (
 )
 
 
-def _list_names(document: JsonObject, role: Role) -> list[str]:
-    return [node["name"] for node in document["nodes"] if node["role"] == role.name.lower()]
+def has_endpoint(event: JsonObject, names: Collection[str]) -> bool:
+    return event.get("from") in names or event.get("to") in names
 
 
-def _has_endpoint(event: JsonObject, names: Collection[str]) -> bool:
-    return event["type"] == "send" and (event["from"] in names or event["to"] in names)
-
-
-def _exclude_links(links: list[list[Any]], names: Collection[str]) -> list[list[Any]]:
+def exclude_links(links: list[list[Any]], names: Collection[str]) -> list[list[Any]]:
     return [link for link in links if link[0] not in names and link[1] not in names]
 
 
-def _exclude_from_moves(document: JsonObject, names: Collection[str]) -> None:
+def exclude_from_moves(document: JsonObject, names: Collection[str]) -> None:
     for event in document["events"]:
         if event["type"] == "set_links":
-            event["links"] = _exclude_links(event["links"], names)
+            event["links"] = exclude_links(event["links"], names)
 
 
-def _create_labeled_district(options: GeneratorOptions, role: Role) -> tuple[JsonObject, str]:
+def create_labeled_district(options: GeneratorOptions, role: Role) -> tuple[JsonObject, str]:
     """Return a district and its busiest router of `role` at the end of the warm-up.
 
     Messages from and to the router's handhelds have the label `early` from `FAILOVER_S` after the warm-up,
@@ -66,7 +63,7 @@ def _create_labeled_district(options: GeneratorOptions, role: Role) -> tuple[Jso
     document = generate_scenario(options)
     router, handhelds = Topology(parse_scenario(document), options.warmup).find_busiest_router(role)
     for event in document["events"]:
-        if _has_endpoint(event, handhelds) and event["at_s"] >= options.warmup + FAILOVER_S:
+        if has_endpoint(event, handhelds) and event["at_s"] >= options.warmup + FAILOVER_S:
             event["label"] = "early" if event["at_s"] < options.warmup + EARLY_WINDOW_END_S else "later"
     return document, router
 
@@ -77,21 +74,21 @@ def build_faults(options: GeneratorOptions) -> JsonObject:
 
 def build_router_failure(options: GeneratorOptions, role: Role) -> JsonObject:
     """Stop the busiest router of `role` permanently at the end of the warm-up."""
-    document, router = _create_labeled_district(options, role)
+    document, router = create_labeled_district(options, role)
     return add_events(document, [create_fault("crash", options.warmup, router)])
 
 
 def build_router_absence(options: GeneratorOptions, role: Role) -> JsonObject:
     """Omit the router that `build_router_failure` stops, and keep the same messages and labels."""
-    document, router = _create_labeled_district(options, role)
-    _exclude_from_moves(document, {router})
+    document, router = create_labeled_district(options, role)
+    exclude_from_moves(document, {router})
     nodes = [node for node in document["nodes"] if node["name"] != router]
-    return document | {"nodes": nodes, "links": _exclude_links(document["links"], {router})}
+    return document | {"nodes": nodes, "links": exclude_links(document["links"], {router})}
 
 
 def build_boot_loop(options: GeneratorOptions) -> JsonObject:
     """Restart the busiest relay every `BOOT_LOOP_PERIOD_S` of the measured phase."""
-    document, relay = _create_labeled_district(options, Role.RELAY)
+    document, relay = create_labeled_district(options, Role.RELAY)
     times_s = range(options.warmup, options.warmup + options.duration, BOOT_LOOP_PERIOD_S)
     return add_events(
         document, (create_fault("crash", at_s, relay, BOOT_LOOP_DOWNTIME_S) for at_s in times_s)
@@ -107,7 +104,7 @@ def build_uplink_loss(options: GeneratorOptions) -> JsonObject:
     """
     document = generate_scenario(replace(options, chain_length=5, duration=2 * options.duration))
     document["events"] = [event for event in document["events"] if event["type"] != "send"]
-    random, gateways = create_random(options.seed, "uplink loss"), _list_names(document, Role.GATEWAY)
+    random, gateways = create_random(options.seed, "uplink loss"), list_names(document, "gateway")
     paths = Topology(parse_scenario(document), options.warmup).find_paths()
     handhelds, valleys = list(paths), defaultdict(list)
     valley_indexes = {name: gateways.index(path[-1]) for name, path in paths.items()}
@@ -163,9 +160,9 @@ def build_driven_handhelds(options: GeneratorOptions) -> JsonObject:
     walking = {event["node"] for event in document["events"] if event["type"] == "set_links"}
     stationary = [name for name in gateways if name not in walking]
     driven = random.sample(stationary, max(1, round(DRIVEN_SHARE * options.handhelds)))
-    _exclude_from_moves(document, set(driven))
+    exclude_from_moves(document, set(driven))
     site_links = defaultdict(list)
-    for a, b, *values in _exclude_links(document["links"], set(driven)):
+    for a, b, *values in exclude_links(document["links"], set(driven)):
         site_links[a].append([b, *values])
         site_links[b].append([a, *values])
     start_s, end_s = options.warmup // 2, options.warmup + options.duration
@@ -187,8 +184,8 @@ def build_driven_handhelds(options: GeneratorOptions) -> JsonObject:
 def build_half_powered_district(options: GeneratorOptions) -> JsonObject:
     """Power half of the handhelds off shortly before the warm-up ends, and omit their messages."""
     document, random = generate_scenario(options), create_random(options.seed, "power off")
-    names = random.sample(_list_names(document, Role.HANDHELD), options.handhelds // 2)
-    document["events"] = [event for event in document["events"] if not _has_endpoint(event, names)]
+    names = random.sample(list_names(document, "handheld"), options.handhelds // 2)
+    document["events"] = [event for event in document["events"] if not has_endpoint(event, names)]
     at_s = max(options.warmup - POWER_OFF_LEAD_S, 0)
     return add_events(document, (create_fault("crash", at_s, name) for name in names))
 

@@ -1,6 +1,6 @@
 """Entries of a scenario's `events`, for the scenario builders."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from random import Random
 from typing import Any
 
@@ -9,6 +9,7 @@ from ridgemesh.testbed.scenario.texts import BASE_TEXTS, FIELD_TEXTS, generate_t
 
 COORDINATOR = "coordinator00"
 PERMANENT_DURATION_S = 10**6
+SOS_TEXT = "Rescuer injured, need litter team now"
 
 
 def create_fault(
@@ -24,6 +25,19 @@ def create_move(at_s: float, name: str, links: list[list[Any]]) -> JsonObject:
 def create_text(random: Random, at_s: float, sender: str, recipient: str, **fields: Any) -> JsonObject:
     text = generate_text(random, BASE_TEXTS if sender == COORDINATOR else FIELD_TEXTS)
     return create_send(at_s, sender, recipient, text=text, **fields)
+
+
+def create_sos(at_s: float, sender: str, label: str = "sos") -> JsonObject:
+    return {"at_s": at_s, "type": "sos", "from": sender, "text": SOS_TEXT, "label": label}
+
+
+def label_sends(document: JsonObject, label: str, is_selected: Callable[[JsonObject], bool]) -> JsonObject:
+    """Return a copy of the scenario `document` in which the selected sends have `label`."""
+    events = [
+        event | {"label": label} if event["type"] == "send" and is_selected(event) else event
+        for event in document["events"]
+    ]
+    return document | {"events": events}
 
 
 def generate_arrivals_s(random: Random, start_s: float, end_s: float, load: float) -> Iterator[float]:

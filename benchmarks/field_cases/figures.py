@@ -4,7 +4,10 @@ A measurement takes the runs in the order of the case's variants: the run under 
 """
 
 import math
+from collections import defaultdict
 from collections.abc import Callable, Sequence
+from graphlib import CycleError, TopologicalSorter
+from itertools import accumulate
 from statistics import fmean, median, median_low
 from typing import Any, NamedTuple
 
@@ -22,6 +25,17 @@ class Sample(NamedTuple):
 Measurement = Callable[[Sequence[RunResult]], Sample]
 
 
+def compute_median_bound(values: Sequence[float], confidence: float) -> float:
+    """Return a value that the true median is below with a probability of `confidence`, by the sign test.
+
+    It is a lower bound for a `confidence` under 0.5. With too few `values` it is infinite.
+    """
+    if confidence < 0.5:
+        return -compute_median_bound([-value for value in values], 1 - confidence)
+    probabilities = accumulate(math.comb(len(values), rank) / 2 ** len(values) for rank in range(len(values)))
+    return next((v for v, p in zip(sorted(values), probabilities, strict=True) if p >= confidence), math.inf)
+
+
 class Figure(NamedTuple):
     """`minimum` and `maximum` apply to `seed_share` of the seeds or, if that is None, to the summary."""
 
@@ -31,6 +45,7 @@ class Figure(NamedTuple):
     minimum: float = -math.inf
     maximum: float = math.inf
     seed_share: float | None = None
+    confidence: float | None = None  # The summary is this confidence bound of the median.
 
     def describe_target(self) -> str | None:
         if self.minimum > -math.inf:
@@ -48,7 +63,10 @@ class Figure(NamedTuple):
         """Pool shares and take the median of other figures. A seed without a sample misses the target."""
         values = [sample.value for sample in samples if sample.message_count != 0]
         counts = [sample.message_count for sample in samples if sample.message_count]
-        value = (fmean(values, counts) if counts else median(values)) if values else None
+        if values and self.confidence:
+            value = compute_median_bound(values, self.confidence)
+        else:
+            value = (fmean(values, counts) if counts else median(values)) if values else None
         passed_seed_count = sum(map(self.is_within_limits, values))
         if self.seed_share is None:
             is_met = value is not None and self.is_within_limits(value)
@@ -78,6 +96,61 @@ def measure_share(
     messages = [m for m in _select_messages(runs[0], labels) if m.event.is_emergency or not is_emergency]
     proven_count = sum(message.time_to_proof_s <= limit_s for message in messages)
     return Sample(proven_count / max(len(messages), 1), len(messages))
+
+
+def measure_prompt_showing_share(runs: Sequence[RunResult], labels: Sequence[str]) -> Sample:
+    """Return the share that a recipient showed within 120 s, in all of `runs`."""
+    messages = [message for run in runs for message in _select_messages(run, labels)]
+    shown_count = sum(m.shown_at_s - m.event.at_s <= ON_TIME_LIMIT_S for m in messages)
+    return Sample(shown_count / max(len(messages), 1), len(messages))
+
+
+def measure_goodput(run_index: int, runs: Sequence[RunResult]) -> Sample:
+    return Sample(runs[run_index].report["proven_per_hour"])
+
+
+def measure_goodput_share(run_index: int, runs: Sequence[RunResult]) -> Sample:
+    """Return one run's proofs in the measured phase, divided by the most of any run."""
+    rates = [run.report["proven_per_hour"] for run in runs]
+    return Sample(rates[run_index] / max(*rates, 1))
+
+
+def measure_last_proof_s(labels: Sequence[str], runs: Sequence[RunResult]) -> Sample:
+    """Return the time from the last send to the last proof."""
+    messages = _select_messages(runs[0], labels)
+    return Sample(max(m.proven_at_s for m in messages) - max(m.event.at_s for m in messages))
+
+
+def measure_callout_s(runs: Sequence[RunResult]) -> Sample:
+    return Sample(runs[0].report["callouts"][0]["time_to_proof_s"]["p99"] or math.inf)
+
+
+def measure_router_duty_cycle(runs: Sequence[RunResult]) -> Sample:
+    roles = runs[0].report["roles"]
+    return Sample(
+        max(roles[role]["transmit_s_per_hour"]["max"] for role in roles.keys() - {"handheld"}) / 3600
+    )
+
+
+def count_routing_loops(runs: Sequence[RunResult]) -> Sample:
+    """Return at how many polls of the statuses the routers' parents formed a loop."""
+    graphs: defaultdict[float, dict[str, list[str]]] = defaultdict(dict)
+    for sample in runs[0].route_samples:
+        graphs[sample.at_s][sample.name] = [sample.parent] if sample.parent else []
+    loop_count = 0
+    for graph in graphs.values():
+        try:
+            TopologicalSorter(graph).prepare()
+        except CycleError:
+            loop_count += 1
+    return Sample(loop_count)
+
+
+def count_uplink_claims(labels: Sequence[str], runs: Sequence[RunResult]) -> Sample:
+    """Return how many routers claimed an uplink between the first and the last send with `labels`."""
+    times_s = [message.event.at_s for message in _select_messages(runs[0], labels)]
+    samples = (s for s in runs[0].route_samples if times_s and min(times_s) <= s.at_s <= max(times_s))
+    return Sample(len({sample.name for sample in samples if sample.has_uplink}))
 
 
 def measure_share_difference(runs: Sequence[RunResult], labels: Sequence[str] = ()) -> Sample:

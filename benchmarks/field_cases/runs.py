@@ -1,14 +1,14 @@
-"""One simulated run, reduced to what its scenario, report and trace show."""
+"""Simulated runs, reduced to what their users, the medium and the nodes' statuses show."""
 
-import json
 import math
-from collections import defaultdict
-from collections.abc import Callable
-from tempfile import TemporaryFile
+from collections.abc import Callable, Sequence
+from contextlib import AbstractContextManager, nullcontext
 from typing import Any, NamedTuple
 
-from ridgemesh.testbed.scenario.generator import GeneratorOptions, JsonObject
-from ridgemesh.testbed.scenario.model import FaultEvent, SendEvent, parse_scenario
+from ridgemesh.testbed.recorder import RouteSample
+from ridgemesh.testbed.scenario.generator import GeneratorOptions, JsonObject, apply_conditions
+from ridgemesh.testbed.scenario.model import FaultEvent, Scenario, SendEvent, parse_scenario
+from ridgemesh.testbed.sim.branches import simulate_branches
 from ridgemesh.testbed.sim.medium import index_links
 from ridgemesh.testbed.sim.simulator import Simulator
 
@@ -37,27 +37,44 @@ class RunResult(NamedTuple):
     control_airtimes_s: dict[str, float]  # In the measured phase, by transmitter.
     faulty_names: set[str]  # The nodes that have a fault event.
     fault_neighbor_names: set[str]  # The nodes that start with a link to one of them.
+    route_samples: Sequence[RouteSample] = ()
 
 
-def simulate_variant(variant: Variant, options: GeneratorOptions, modem: str | None = None) -> RunResult:
-    scenario = parse_scenario(variant.build_scenario(options, *variant.arguments), modem)
-    times_s: dict[str, dict[int, float]] = {"delivered": {}, "shown": {}, "skipped": {}}
-    control_airtimes_s: dict[str, float] = defaultdict(float)
-    with TemporaryFile("w+") as trace_file:
-        report = Simulator(scenario, trace_file, variant.is_plain_tnc).run_scenario()
-        trace_file.seek(0)
-        for line in map(json.loads, trace_file):
-            if line["event"] in times_s:
-                times_s[line["event"]].setdefault(line["index"], line["at_s"])
-            elif line["event"] == "transmitted" and scenario.is_measured(line["at_s"]):
-                control_airtimes_s[line["node"]] += line["control_s"]
+def _finish_run(simulator: Simulator) -> RunResult:
+    report, scenario, recorder = simulator.run_scenario(), simulator.scenario, simulator.runner.recorder
     messages = [
-        MessageOutcome(event, *(times_s[name].get(event.index, math.inf) for name in ("delivered", "shown")))
-        for event in scenario.events
-        if isinstance(event, SendEvent)
-        and scenario.is_measured(event.at_s)
-        and event.index not in times_s["skipped"]
+        MessageOutcome(record.event, record.delivered_at_s or math.inf, record.shown_at_s or math.inf)
+        for record in sorted(recorder.messages.records.values(), key=lambda record: record.event.index)
+        if scenario.is_measured(record.event.at_s) and not record.event.is_callout
     ]
     faulty_names = {event.node for event in scenario.events if isinstance(event, FaultEvent)}
     neighbor_names = {b for a, b in index_links(scenario.links) if a in faulty_names}
-    return RunResult(report, messages, control_airtimes_s, faulty_names, neighbor_names)
+    control_airtimes_s = recorder.node_control_airtimes_s
+    return RunResult(
+        report, messages, control_airtimes_s, faulty_names, neighbor_names, recorder.route_samples
+    )
+
+
+def build_scenario(variant: Variant, options: GeneratorOptions, modem: str | None = None) -> Scenario:
+    document = variant.build_scenario(options, *variant.arguments)
+    return parse_scenario(apply_conditions(document, options), modem)
+
+
+def simulate_variant(variant: Variant, options: GeneratorOptions, modem: str | None = None) -> RunResult:
+    return _finish_run(Simulator(build_scenario(variant, options, modem), is_plain_tnc=variant.is_plain_tnc))
+
+
+def simulate_variants(
+    runs: Sequence[tuple[Variant, GeneratorOptions]],
+    modem: str | None = None,
+    job_limit: AbstractContextManager[object] | None = None,
+) -> list[RunResult | Exception]:
+    """Like `simulate_variant` for each of `runs`, but they share the time before their first difference."""
+    results = {}
+    for is_plain_tnc in False, True:
+        selected_runs = [run for run in runs if run[0].is_plain_tnc == is_plain_tnc]
+        with job_limit or nullcontext():
+            scenarios = [build_scenario(*run, modem) for run in selected_runs]
+        branches = simulate_branches(scenarios, _finish_run, job_limit, is_plain_tnc)
+        results |= zip(selected_runs, branches, strict=True)
+    return [results[run] for run in runs]

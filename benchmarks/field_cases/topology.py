@@ -2,12 +2,26 @@
 
 from collections import defaultdict
 from heapq import heappop, heappush
+from typing import Any
 
 from ridgemesh.crypto.roster import Role
 from ridgemesh.node.config import ROUTER_ROLES
 from ridgemesh.testbed.checker.topology import USABLE_LINK_LOSS_MAX
 from ridgemesh.testbed.scenario.model import Scenario, SetLinksEvent
 from ridgemesh.testbed.sim.medium import RadioLink, index_links
+
+
+def list_node_links(scenario: Scenario, name: str, time_s: float) -> list[list[Any]]:
+    """Return the entries of a `set_links` event that keeps the symmetric links of `name` at `time_s`."""
+    moves = [e for e in scenario.events if isinstance(e, SetLinksEvent) and e.at_s <= time_s]
+    entries: dict[str, list[Any]] = {}
+    for node, links in [(name, scenario.links), *((move.node, move.links) for move in moves)]:
+        entries = {} if node == name else {peer: entry for peer, entry in entries.items() if peer != node}
+        for a, b, margin_db, loss in links:
+            if name in (a, b):
+                peer = b if a == name else a
+                entries[peer] = [name, peer, margin_db, loss]
+    return list(entries.values())
 
 
 class Topology:

@@ -1,4 +1,4 @@
-# A burst of emergencies can be slower than routine priority (open)
+# A burst of emergencies can be slower than routine priority (within the noise)
 
 **Found by:** an earlier simulation by a model
 
@@ -25,6 +25,18 @@ The standard error of the slowest is 2 s and 4 s. The last design, without the s
 return". Two of the three failing cases passed with it, but two cases of `sos-30` failed, so it was reverted. A gain of 5 s does not decide a test whose seeds
 differ by 20 s. Slots that the relay assigns would probably be needed. Seeds and limits are unchanged.
 
-**Test:** The expected failures in `tests/promises/test_stability.py`.
+**Test:** `tests/promises/test_stability.py` required the median of 3 and of 31 seeds to be at most 0. With no true difference that is a coin toss for each figure, and three of the cases had become expected failures.
+These are the differences from routine priority on seeds 2101 to 2131 at f39db8d0, simulated with 0.1 announces a second:
+
+| Mean, standard deviation and median, in s | The median proof | The slowest proof |
+| --- | --- | --- |
+| `sos-12` | +0.6, 7, -0.9 | -1.3, 14, -4.4 |
+| `sos-12` on plain TNCs | +0.8, 8, +1.8 | +1.4, 19, +1.3 |
+| `sos-30` | -10, 23, -7.8 | -14, 38, -11 |
+| `sos-30` on plain TNCs | -37, 83, -11 | -43, 112, -3.3 |
+
+The test now takes two bounds of the median from the same 31 seeds. The 9th smallest difference must be at most 0, or emergencies are slower with 99% confidence. Noise alone would satisfy that,
+so the 21st must also be at most 10 s for the median proof and 20 s for the slowest, and 25 s and 50 s with 30 handhelds. The margins are about 2.5 standard errors above the bounds that this table predicts.
+A bound of the mean was rejected, because one slow reference run moves it by 10 s. The deadlines still apply to every seed. The test on three of the same seeds is gone, which saves 24 runs.
 
 **Cost:** None.

@@ -2,7 +2,6 @@
 
 import os
 from concurrent.futures import ProcessPoolExecutor
-from functools import cache
 from itertools import combinations
 from multiprocessing import get_context
 from random import Random
@@ -24,9 +23,6 @@ SEEDS = 2101, 2102, 2103
 # One seed's difference between the two priorities has a standard deviation of about 20 s.
 SOS_SEEDS = range(2101, 2132)
 SOS_CASES = "sos-12", "sos-30"
-SLOWER_THAN_ROUTINE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a few seconds slower than at routine priority"
-)
 IDLE_BACKBONE = {"announces_per_s": 0.1}
 ROUTERS = ["gateway0", *(f"relay{index}" for index in range(11))]
 QUIET_TOPOLOGIES = {
@@ -36,7 +32,6 @@ QUIET_TOPOLOGIES = {
 }
 
 
-@cache
 def list_missed_targets(name, load, modem, seeds=SEEDS):
     case, futures_by_seed = CASES[name], []
     # The lower priority leaves the cores to concurrent tests that run in real time.
@@ -67,45 +62,15 @@ def test_case(name, modem):
 @pytest.mark.slow
 @pytest.mark.parametrize("modem", [None, "plain"])
 @pytest.mark.parametrize("name", SOS_CASES)
-def test_burst_of_emergencies_meets_its_deadlines(name, modem):
-    missed_targets = list_missed_targets(name, 1, modem, SOS_SEEDS)
-    assert {figure: value for figure, value in missed_targets.items() if "over_routine" not in figure} == {}
-
-
-@pytest.mark.slow
-@pytest.mark.parametrize(
-    ("name", "modem"),
-    [
-        pytest.param("sos-12", None, marks=SLOWER_THAN_ROUTINE),
-        pytest.param("sos-12", "plain", marks=SLOWER_THAN_ROUTINE),
-        ("sos-30", None),
-        ("sos-30", "plain"),
-    ],
-)
-def test_burst_of_emergencies_is_no_slower_than_routine_messages(name, modem):
-    missed_targets = list_missed_targets(name, 1, modem, SOS_SEEDS)
-    assert {figure: value for figure, value in missed_targets.items() if "over_routine" in figure} == {}
-
-
-@pytest.mark.slow
-@pytest.mark.parametrize(
-    ("name", "modem"),
-    [
-        pytest.param("sos-12", None, marks=SLOWER_THAN_ROUTINE),
-        ("sos-12", "plain"),
-        ("sos-30", None),
-        ("sos-30", "plain"),
-    ],
-)
-def test_burst_of_emergencies_meets_every_target_on_three_seeds(name, modem):
-    assert list_missed_targets(name, 1, modem) == {}
+def test_burst_of_emergencies_meets_its_deadlines_and_is_no_slower_than_routine_messages(name, modem):
+    assert list_missed_targets(name, 1, modem, SOS_SEEDS) == {}
 
 
 @pytest.mark.slow
 @pytest.mark.parametrize("is_plain_tnc", [False, True])
 @pytest.mark.parametrize("seed", SEEDS)
 def test_twelve_sos_to_command(seed, is_plain_tnc):
-    """A scenario has no SOS event, and an SOS differs from an emergency text in its size and repetitions."""
+    """An SOS differs from an emergency text in its size and repetitions."""
     document = build_sos_burst(GeneratorOptions(seed=seed, field=True), 12, is_emergency=True)
     simulation = create_simulation(
         seed,

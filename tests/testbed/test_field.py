@@ -6,19 +6,23 @@ from collections import Counter
 from dataclasses import replace
 from itertools import pairwise
 from pathlib import Path
+from statistics import NormalDist
 
 import pytest
-from field_cases import cells, districts, figures
-from field_cases.cases import CASES
+from field import CASES
+from field_cases import cells, districts, extremes, figures
 from field_cases.events import create_fault, create_move
 from field_cases.figures import Figure, Sample
-from field_cases.runs import RunResult, Variant, simulate_variant
+from field_cases.runs import RunResult, Variant, build_scenario, simulate_variant, simulate_variants
 from field_cases.topology import Topology
 from support.simulation import create_chain, create_scenario_document
 
 from ridgemesh.crypto.roster import Role
+from ridgemesh.testbed.recorder import RouteSample
 from ridgemesh.testbed.scenario.generator import GeneratorOptions, create_send
 from ridgemesh.testbed.scenario.model import parse_scenario
+from ridgemesh.testbed.sim.branches import find_branch_point
+from ridgemesh.testbed.sim.medium import index_links
 
 OPTIONS = GeneratorOptions(
     field=True, relays=9, gateways=3, handhelds=40, load=1000, warmup=600, duration=600, drain=300
@@ -32,7 +36,9 @@ def list_events(document, event_type):
 
 @pytest.mark.parametrize("name", CASES)
 def test_every_case_has_valid_scenarios_with_fading_and_the_full_backbone_load(name):
-    scenarios = [parse_scenario(v.build_scenario(OPTIONS, *v.arguments)) for v in CASES[name].variants]
+    options = replace(OPTIONS, **{**CASES[name].settings, "handhelds": OPTIONS.handhelds})
+    scenarios = [build_scenario(variant, options) for variant in CASES[name].variants]
+    assert {scenario.radio.frequency_count for scenario in scenarios} == {options.frequencies}
     assert scenarios[0].fading is not None
     assert {scenario.backbone.announces_per_s for scenario in scenarios} == {300}
 
@@ -102,7 +108,7 @@ def test_each_handheld_of_the_crowded_cell_sends_just_after_its_boot():
     ] * 120
 
 
-def test_figures_from_the_trace_agree_with_the_report():
+def test_figures_agree_with_the_report():
     events = [
         create_fault("crash", 0, "handheld1"),
         create_send(100, "handheld0", "coordinator0", text="Not measured"),
@@ -141,6 +147,89 @@ def test_summary_pools_messages_and_counts_a_seed_without_messages_as_a_miss(see
     figure = Figure("on_time", figures.measure_share, minimum=0.95, seed_share=seed_share)
     summary = figure.summarize_samples([Sample(1, 90), Sample(0.5, 10), Sample(1, 0)], seed_count)
     assert (summary["value"], summary["message_count"], summary["is_met"]) == (0.95, 100, is_met)
+
+
+@pytest.mark.parametrize(
+    "name", ["overload", "overload-recovery", "all-uplinks", "deaf-relay", "gateway-return"]
+)
+def test_runs_of_a_case_share_their_warm_up(name):
+    scenarios = [build_scenario(variant, OPTIONS) for variant in CASES[name].variants]
+    assert OPTIONS.warmup <= find_branch_point(scenarios).time_s < OPTIONS.warmup + 30
+
+
+def test_overload_adds_its_factor_to_the_measured_load_and_has_real_alerts():
+    documents = [extremes.build_sustained_overload(OPTIONS, factor) for factor in (1, 5)]
+    counts = [sum(e["at_s"] >= OPTIONS.warmup for e in list_events(d, "send")) for d in documents]
+    assert counts == pytest.approx([1000 / 3, 5000 / 3], rel=0.15)
+    assert len({event["from"] for event in list_events(documents[1], "sos")}) == 10
+
+
+def test_deaf_router_is_heard_as_before_and_decodes_nobody_even_after_moves():
+    scenario = build_scenario(CASES["deaf-gateway"].variants[0], OPTIONS)
+    moves = [e for e in scenario.events if e.at_s >= OPTIONS.warmup and hasattr(e, "links")]
+    (gateway,) = {move.node for move in moves if move.node.startswith("gateway")}
+    links = [
+        item
+        for move in moves
+        if move.at_s > OPTIONS.warmup or move.node == gateway
+        for item in index_links(move.links).items()
+    ]
+    assert {link.loss for (_, receiver), link in links if receiver == gateway} == {1}
+    assert min(link.margin_db for (sender, _), link in links if sender == gateway) >= 0
+
+
+def test_arrivals_boot_at_three_gateways_check_in_and_leave():
+    document = extremes.build_staging(OPTIONS, 3)
+    boot_times_s = {event["node"]: event["duration_s"] for event in list_events(document, "crash")}
+    assert (len(boot_times_s), max(boot_times_s.values())) == (16, pytest.approx(600 + 600 * 15 / 16))
+    site, links = (
+        min(parse_scenario(document).get_names(Role.GATEWAY)),
+        index_links(parse_scenario(document).links),
+    )
+    assert (
+        min(links[name, gateway].margin_db for name in boot_times_s for gateway in (site, "gateway901")) > 40
+    )
+    for name, boot_s in boot_times_s.items():
+        check_in, *later_sends = (e for e in list_events(document, "send") if name in (e["from"], e["to"]))
+        (move,) = (event for event in list_events(document, "set_links") if event["node"] == name)
+        assert (check_in["label"], move["at_s"]) == ("check_in", boot_s + 900)
+        assert all(event["at_s"] >= move["at_s"] and "label" not in event for event in later_sends)
+
+
+def test_routing_figures_find_a_loop_and_a_late_claim_of_an_uplink():
+    events = [create_send(at_s, "handheld0", "handheld1", text="Hi", label="late") for at_s in (70, 130)]
+    document = create_scenario_document(relay_count=1, duration_s=200, events=events)
+    (run,) = simulate_variants([(Variant(lambda options: document), OPTIONS)])
+    assert RouteSample(120, "relay0", "gateway0", True) in run.route_samples
+    assert (figures.count_routing_loops([run]).value, figures.count_uplink_claims(["late"], [run]).value) == (
+        0,
+        2,
+    )
+    run = run._replace(route_samples=[RouteSample(60, "a", "b", True), RouteSample(60, "b", "a", True)])
+    assert (figures.count_routing_loops([run]).value, figures.count_uplink_claims(["late"], [run]).value) == (
+        1,
+        0,
+    )
+
+
+@pytest.mark.parametrize(
+    ("seed_count", "confidence", "expected_bound"),
+    [(31, 0.95, 21), (31, 0.01, 9), (5, 0.95, 5), (4, 0.95, math.inf)],
+)
+def test_confidence_bound_of_the_median_is_an_order_statistic(seed_count, confidence, expected_bound):
+    assert figures.compute_median_bound(range(seed_count, 0, -1), confidence) == expected_bound
+
+
+@pytest.mark.parametrize(
+    ("offset_s", "deviation_s", "expected_results"),
+    [(1, 8, [True, True]), (7, 8, [False, False]), (0, 60, [True, False])],
+)
+def test_burst_of_emergencies_misses_a_bound_if_it_is_slower_or_too_noisy(
+    offset_s, deviation_s, expected_results
+):
+    samples = [Sample(NormalDist(offset_s, deviation_s).inv_cdf(rank / 32)) for rank in range(1, 32)]
+    bounds = [figure for figure in CASES["sos-12"].list_figures(1) if "median_excess" in figure.name]
+    assert [figure.summarize_samples(samples, 31)["is_met"] for figure in bounds] == expected_results
 
 
 def test_command_names_invalid_seeds():

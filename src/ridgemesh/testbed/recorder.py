@@ -5,7 +5,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable
 from dataclasses import asdict
 from functools import partial
-from typing import Any, TextIO
+from typing import Any, NamedTuple, TextIO
 
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.crypto.stored_proof import ProofFields, StoredProof, parse_proof_fields
@@ -25,6 +25,15 @@ from ridgemesh.testbed.scenario.model import CalloutEvent, Scenario, SendEvent
 from ridgemesh.testbed.scenario.schema import Disk, FaultType
 from ridgemesh.testbed.sim.medium import RadioLink
 from ridgemesh.testbed.sim.scheduler import SIMULATED_UTC_ORIGIN_S, Scheduler
+
+
+class RouteSample(NamedTuple):
+    """What the status of a relay or gateway said of its route."""
+
+    at_s: float
+    name: str
+    parent: str | None
+    has_uplink: bool
 
 
 class Recorder:
@@ -53,6 +62,7 @@ class Recorder:
         self.backbone_counts: Counter[str] = Counter(received=0, dropped=0, admitted=0)
         self.state = StateChecker(self._context)
         self.watchdog_reset_count = 0
+        self.route_samples: list[RouteSample] = []  # Of the measured phase.
         self._scenario = scenario
         self._scheduler = scheduler
         self._trace_file = trace_file
@@ -178,6 +188,9 @@ class Recorder:
     def record_status(self, name: str, status: dict[str, Any]) -> None:
         """Take a relay's or gateway's counters and check P3."""
         self.state.record_state(name, status["state"])
+        if self._scenario.is_measured(now_s := self._scheduler.now_s) and (radio := status.get("radio")):
+            parent = self._sightings.names.get(radio["path"][0]) if radio["path"] else None
+            self.route_samples.append(RouteSample(now_s, name, parent, radio["has_uplink"]))
         if "backbone" in status:
             self.boundary.record_status(name, status)
             counts = {key: status["backbone"][key] for key in self.backbone_counts}

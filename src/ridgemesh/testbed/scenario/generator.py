@@ -396,11 +396,9 @@ def _limit_uplinks(document: JsonObject, options: GeneratorOptions) -> JsonObjec
     return document | {"nodes": nodes}
 
 
-def apply_settings(document: JsonObject, options: GeneratorOptions) -> JsonObject:
-    """Return the scenario `document` with the seed, times, radio, recipients and uplinks of `options`."""
-    times = {"warmup_s": options.warmup, "duration_s": options.duration, "drain_s": options.drain}
-    header = {"format": FORMAT_VERSION, "seed": options.seed, **times}
-    document = header | document | header
+def apply_conditions(document: JsonObject, options: GeneratorOptions) -> JsonObject:
+    """Return the scenario `document` with the radio, recipients and uplink limits of `options`."""
+    document = _limit_uplinks(document, options)
     if options.duty_cycle != 100:
         document["radio"] = document["radio"] | {"duty_cycle_percent": options.duty_cycle}
     if options.frequencies != 1:
@@ -411,13 +409,19 @@ def apply_settings(document: JsonObject, options: GeneratorOptions) -> JsonObjec
         document["loss_block_bytes"] = options.loss_block
     if options.modem:
         document["modem"] = options.modem
+    return redirect_to_command(document) if options.command else document
+
+
+def apply_settings(document: JsonObject, options: GeneratorOptions) -> JsonObject:
+    """Return the scenario `document` with the seed, times, gateways, fading and conditions of `options`."""
+    times = {"warmup_s": options.warmup, "duration_s": options.duration, "drain_s": options.drain}
+    header = {"format": FORMAT_VERSION, "seed": options.seed, **times}
+    document = apply_conditions(add_best_uplinks(header | document | header, options.extra_uplinks), options)
     if options.has_fading:
         document["fading"] = FIELD_FADING._asdict()
-    if options.command:
-        document = redirect_to_command(document)
     for key in "state_budget_bytes", "nodes", "links", "events":  # The long lists stay at the file's end.
         document[key] = document.pop(key)
-    return _limit_uplinks(add_best_uplinks(document, options.extra_uplinks), options)
+    return document
 
 
 def generate_scenario(options: GeneratorOptions) -> JsonObject:
