@@ -134,8 +134,9 @@ class Script:
         frames = [self._encode_frame("gateway0", packet) for packet in packets]
         self._checker.record_discarded_frames("gateway0", frames)
 
-    def occupy_channel(self, share):
+    def occupy_channel(self, share, relay_frequency=0, gateway_frequency=0):
         """Have relay0 transmit for `share` of the first 900 s."""
+        self._context.frequencies.update(relay0=relay_frequency, gateway0=gateway_frequency)
         frame = bytes(100)
         interval_s = self._scenario.radio.get_airtime_s(len(frame)) / share
         for index in range(int(900 / interval_s)):
@@ -515,6 +516,17 @@ def test_reply_may_wait_in_a_moving_queue_but_not_indefinitely(
         if at_s == 180:
             assert script.count_outcomes(at_s) == {expected_outcome: 1}
     assert script.count_outcomes(601) == {"dropped": 1}
+
+
+@pytest.mark.parametrize(
+    ("frequencies", "expected_outcome"),
+    [((0, 0), "undecided"), ((3, 3), "undecided"), ((3, 0), "dropped"), ((0, 3), "dropped")],
+)
+def test_only_frames_on_its_own_frequency_explain_a_wait_in_the_modem(script, frequencies, expected_outcome):
+    script.occupy_channel(0.97, *frequencies)
+    script.receive_reply(1)
+    script.report_status(20)
+    assert script.count_outcomes(180) == {expected_outcome: 1}
 
 
 def test_retry_does_not_excuse_a_copy_that_never_entered_the_queue(script):

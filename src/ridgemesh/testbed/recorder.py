@@ -66,7 +66,6 @@ class Recorder:
         self._scenario = scenario
         self._scheduler = scheduler
         self._trace_file = trace_file
-        self._frequencies: defaultdict[str, int] = defaultdict(int)
         self._early_events: defaultdict[bytes, list[Callable[[], None]]] = defaultdict(list)
         self._unmatched_shown: dict[bytes, tuple[str, str | dict[str, float]]] = {}
         self._backbone_counts_since_boot: dict[str, dict[str, int]] = {}
@@ -159,7 +158,7 @@ class Recorder:
         airtimes_s = self._classify_airtime(frame)
         control_s = round(airtimes_s.get("control", 0), 6)
         self._write_trace(
-            name, "transmitted", frame=frame, frequency=self._frequencies[name], control_s=control_s
+            name, "transmitted", frame=frame, frequency=self._context.frequencies[name], control_s=control_s
         )
         self.boundary.record_transmission(name, frame)
         if self._scenario.is_measured(self._scheduler.now_s):
@@ -176,7 +175,7 @@ class Recorder:
             self._sightings.record_frame(name, frame, start_s, end_s, outcomes)
 
     def record_tuning(self, name: str, frequency: int) -> None:
-        self._frequencies[name] = frequency
+        self._context.frequencies[name] = frequency
         self._write_trace(name, "tuned", frequency=frequency)
 
     def record_signal_reports(

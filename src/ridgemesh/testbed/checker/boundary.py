@@ -122,7 +122,8 @@ class BoundaryChecker:
         context = self._context
         airtime_s = context.scenario.radio.get_airtime_s(len(frame))
         for neighbor in self._gateways.keys() & context.topology.neighbors[name]:
-            self._replies.loads[neighbor].record_frame(airtime_s, False, context.scheduler.now_s)
+            if context.frequencies[neighbor] == context.frequencies[name]:  # No other frame delays its modem.
+                self._replies.loads[neighbor].record_frame(airtime_s, False, context.scheduler.now_s)
         if gateway := self._gateways.get(name):
             self._replies.loads[name].record_frame(airtime_s, True, context.scheduler.now_s)
             gateway.leaks.check_frame(frame, self._load_targets)

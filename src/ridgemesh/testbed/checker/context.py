@@ -29,6 +29,7 @@ class CheckContext:
         self.district = district
         self.scheduler = scheduler
         self.record_violation = record_violation
+        self.frequencies: defaultdict[str, int] = defaultdict(int)  # To which each modem is tuned.
         self.topology = TopologyHistory(scenario)
         self._interruption_ends_s: defaultdict[str, dict[str, float]] = defaultdict(dict)
         # By node and type: the start of each fault, and the end of all but an active one.
