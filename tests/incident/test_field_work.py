@@ -8,11 +8,12 @@ from support.simulation import call_node, create_chain, create_simulation
 from ridgemesh.core.errors import InputError
 from ridgemesh.crypto.roster import create_member
 from ridgemesh.incident.accountability import Accountability
-from ridgemesh.incident.assignments import list_assigned_members, list_teammates, read_assignments
+from ridgemesh.incident.assignments import list_assigned_members, list_teammates, read_assignment
 from ridgemesh.incident.callouts import answer_callout, list_answers
 from ridgemesh.incident.groups import GroupService
 from ridgemesh.incident.markers import list_markers, remove_marker
-from ridgemesh.incident.team_changes import TeamService, get_assignment_status
+from ridgemesh.incident.team_changes import TeamService
+from ridgemesh.incident.team_snapshot import TeamSnapshot
 from ridgemesh.messaging.model import (
     COMMAND_RECIPIENT,
     Location,
@@ -137,7 +138,7 @@ def test_moved_removed_and_disbanded_members_have_the_same_team_everywhere(simul
     save_team(second, "Dogs", members[2:])
     assert_teams(["Hasty", "Hasty", "Dogs"])
     assert [member.address for member in list_teammates(get_context(members[0]))] == [members[1].address]
-    assert read_assignments(get_context(members[0]))[members[0].address].notice.text == "Sweep the gully"
+    assert read_assignment(get_context(members[0])).text == "Sweep the gully"
     save_team(first, "Hasty", members[:1])
     assert_teams(["Hasty", "Ridge", "Dogs"])
     call_node(first, TeamService(first.node.messenger).disband_team, "Dogs")
@@ -160,14 +161,13 @@ def test_concurrent_changes_converge_and_mark_the_member_with_the_older_assignme
     simulation.restart_node(first)
 
     def list_statuses(node):
-        context = get_context(node)
-        return [
-            get_assignment_status(read_assignments(context), context.find_member(m.address)) for m in members
-        ]
+        return [TeamSnapshot(get_context(node)).get_status(member.address) for member in members]
 
     wait_for_proofs(simulation)
-    # The first member lacks its new teammate, and the second one the new text.
-    assert list_statuses(first) == list_statuses(second) == ["outdated", "outdated"]
+    # The first member has both changes, and the second one lacks the new text.
+    assert list_statuses(first) == list_statuses(second) == ["delivered", "outdated"]
+    assert read_assignment(get_context(members[0])).text == "Return to base"
+    assert [member.address for member in list_teammates(get_context(members[0]))] == [members[1].address]
     save_team(first, "Hasty", None)
     wait_for_proofs(simulation)
     assert list_statuses(second) == ["delivered", "delivered"]

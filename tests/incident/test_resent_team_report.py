@@ -27,7 +27,7 @@ def test_resent_team_report_is_shown_once_and_a_new_report_again(is_superseded):
         return [len(list_received_copies(store, NoticeKind.TEAM, notice.notice_id)) for store in stores]
 
     if is_superseded:
-        newer_notice = replace(notice, notice_id=b"\xff" * len(notice.notice_id))
+        newer_notice = replace(notice, notice_id=b"\xff" * len(notice.notice_id), records=b"")
         call_node(
             handheld,
             messenger.send_notice,

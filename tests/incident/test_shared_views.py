@@ -17,14 +17,15 @@ from ridgemesh.incident.assignments import (
     encode_members,
     list_assigned_members,
     list_teammates,
-    read_assignments,
+    read_team_names,
 )
 from ridgemesh.incident.callouts import answer_callout, list_answers
 from ridgemesh.incident.groups import GroupService
 from ridgemesh.incident.markers import list_markers, remove_marker
 from ridgemesh.incident.replica import Replica
 from ridgemesh.incident.sos import SosService
-from ridgemesh.incident.team_changes import TEAM_EXPIRY_S, TeamService, get_assignment_status
+from ridgemesh.incident.team_changes import TEAM_EXPIRY_S, TeamService
+from ridgemesh.incident.team_snapshot import TeamSnapshot
 from ridgemesh.incident.team_status import list_last_contacts
 from ridgemesh.incident.timeline import Timeline
 from ridgemesh.messaging.model import (
@@ -79,8 +80,7 @@ def list_teammate_names(member):
 
 
 def get_status(coordinator, member):
-    context = coordinator.messenger.context
-    return get_assignment_status(read_assignments(context), context.find_member(member.identity.address))
+    return TeamSnapshot(coordinator.messenger.context).get_status(member.identity.address)
 
 
 def list_marker_ids(endpoint):
@@ -154,7 +154,7 @@ def test_assignment_that_loses_to_an_unknown_one_is_outdated_and_can_be_repeated
     rig.save_team(rig.night, "South")
     exchange_logs(rig.day, rig.night)
     for node in rig.day, rig.night, rig.alpha:
-        assert read_assignments(node.messenger.context)[rig.alpha.identity.address].notice.team == "South"
+        assert read_team_names(node.messenger.context)[rig.alpha.identity.address] == "South"
 
 
 def test_each_assignment_that_loses_is_reported(rig):
@@ -508,7 +508,6 @@ def test_answer_of_a_member_that_had_only_the_broadcast_counts(rig):
     assert (answer.address, answer.arrival_delay_s) == (rig.charlie.identity.address, 1200)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a release always means the roster's team")
 def test_member_that_is_left_out_of_its_roster_team_has_the_same_team_everywhere():
     network = MemberNetwork(
         3, overrides={0: {"role": Role.COORDINATOR}, 1: {"team": "Ridge"}, 2: {"team": "Ridge"}}

@@ -1,19 +1,28 @@
 """Team changes at a coordinator whose log lacks a peer's last change."""
 
+from contextlib import suppress
+from random import Random
+
 import pytest
 from support.command import exchange_logs
 from support.messaging import MemberNetwork
 
+from ridgemesh.core.errors import NotFoundError
 from ridgemesh.crypto.roster import Role
-from ridgemesh.incident.assignments import list_teammates, read_assignments
-from ridgemesh.incident.team_changes import (
-    TEAM_EXPIRY_S,
-    TeamService,
-    find_newest_assignment,
-    get_assignment_status,
+from ridgemesh.incident.assignments import (
+    list_assigned_members,
+    list_teammates,
+    read_assignment,
+    read_team,
+    read_team_names,
 )
+from ridgemesh.incident.team_changes import TEAM_EXPIRY_S, TeamService
+from ridgemesh.incident.team_snapshot import TeamSnapshot
 from ridgemesh.incident.timeline import Timeline
+from ridgemesh.messaging.model import COMMAND_RECIPIENT
+from ridgemesh.messaging.store.conversations import list_conversation_messages
 from ridgemesh.messaging.store.incidents import Incident
+from ridgemesh.messaging.versioned.kinds import TeamField, create_team_notice
 
 
 class TeamRig(MemberNetwork):
@@ -37,13 +46,13 @@ class TeamRig(MemberNetwork):
         self.advance_time(30)
 
     def get_status(self, coordinator, member):
-        assignments = read_assignments(coordinator.messenger.context)
-        return get_assignment_status(assignments, self.roster.read_record(member.short_address))
+        return TeamSnapshot(coordinator.messenger.context).get_status(member.identity.address)
 
 
-def get_text(member):
-    assignment = read_assignments(member.messenger.context).get(member.identity.address)
-    return assignment and assignment.notice.text
+def get_text(member, coordinator=None):
+    context = (coordinator or member).messenger.context
+    name = read_team_names(context).get(member.identity.address)
+    return name and read_team(context, name).get_text(TeamField.ASSIGNMENT)
 
 
 def count_teammates(member):
@@ -73,8 +82,7 @@ def test_change_of_other_members_does_not_undo_a_peer_s_order(change, expected_t
     assert rig.get_status(rig.night, rig.alpha) == "outdated"
     exchange_logs(rig.day, rig.night)
     for coordinator in rig.day, rig.night:
-        assignment = read_assignments(coordinator.messenger.context).get(rig.alpha.identity.address)
-        assert (assignment and assignment.notice.text) == expected_text
+        assert get_text(rig.alpha, coordinator) == expected_text
 
 
 def test_stated_text_prevails_even_if_the_stale_log_has_the_same():
@@ -92,10 +100,18 @@ def test_successive_changes_of_members_reach_everyone():
         assert states == {("Sweep", len(members) - 1, "delivered")}
 
 
-def test_ignored_list_of_members_is_outdated_and_can_be_repeated():
+def test_list_of_members_merges_with_a_peer_s_assignments_whatever_the_clocks():
     rig = TeamRig(night_clock_error_s=-600)
     rig.save_team(rig.day, "Hasty", text="Stop")
     rig.save_team(rig.day, "Hasty", text="Sweep")
+    rig.save_team(rig.night, "Hasty", [rig.alpha, rig.bravo, rig.charlie])
+    assert (count_teammates(rig.alpha), rig.get_status(rig.night, rig.alpha)) == (2, "delivered")
+
+
+def test_ignored_list_of_members_is_outdated_and_can_be_repeated():
+    rig = TeamRig(night_clock_error_s=-600)
+    rig.save_team(rig.day, "Hasty", [rig.alpha])
+    rig.save_team(rig.day, "Hasty", [rig.alpha, rig.bravo])
     rig.save_team(rig.night, "Hasty", [rig.alpha, rig.bravo, rig.charlie])
     assert rig.get_status(rig.night, rig.alpha) == "outdated"
     rig.save_team(rig.night, "Hasty")
@@ -110,7 +126,7 @@ def test_ignored_release_is_outdated_and_can_be_repeated():
     assert (get_text(rig.alpha), rig.get_status(rig.night, rig.alpha)) == ("Go on", "outdated")
     rig.disband_team(rig.night)
     exchange_logs(rig.day, rig.night)
-    assert [read_assignments(node.messenger.context) for node in rig.endpoints] == [{}] * 6
+    assert [read_team_names(node.messenger.context) for node in rig.endpoints] == [{}] * 6
 
 
 def list_timeline_texts(rig, search):
@@ -158,8 +174,10 @@ def test_added_member_s_old_text_does_not_become_the_team_s_assignment(repair):
     rig.save_team(rig.night, "Hasty", [rig.alpha, rig.bravo, rig.charlie])
     exchange_logs(rig.day, rig.night)
     for coordinator in rig.day, rig.night:
-        newest = find_newest_assignment(read_assignments(coordinator.messenger.context), "Hasty")
-        assert (newest.notice.text, rig.get_status(coordinator, rig.charlie)) == ("Stop", "outdated")
+        assert (get_text(rig.charlie, coordinator), rig.get_status(coordinator, rig.charlie)) == (
+            "Stop",
+            "outdated",
+        )
     if repair == "repetition":
         rig.save_team(rig.night, "Hasty")
     elif repair == "addition":
@@ -184,10 +202,109 @@ def test_each_change_of_members_is_one_event_in_the_timeline(monkeypatch, notice
     assert [text.count("member") for text in list_timeline_texts(rig, "Hasty")] == [2, 3, 4]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="ids do not order two changes of members")
 def test_later_list_of_members_prevails():
     rig = TeamRig()
     for members in [[rig.alpha], [rig.alpha, rig.bravo]] * 2:
         rig.save_team(rig.day, "Hasty", members)
     rig.save_team(rig.night, "Hasty", [rig.alpha, rig.bravo, rig.charlie])
     assert count_teammates(rig.alpha) == 2
+
+
+def list_concurrent_orders(node):
+    context = node.messenger.context
+    values = read_team(context, "Hasty").list_overridden_values(TeamField.ASSIGNMENT)
+    return [(value.data, context.find_value_author(value).call_sign) for value in values]
+
+
+def test_concurrent_orders_are_shown_as_concurrent_until_a_coordinator_settles_them():
+    rig = TeamRig()
+    nodes = rig.day, rig.night, rig.alpha
+    rig.save_team(rig.day, "Hasty", text="Stop")
+    rig.save_team(rig.night, "Hasty", text="Descend")
+    exchange_logs(rig.day, rig.night)
+    assert [get_text(rig.alpha, node) for node in nodes] == ["Descend"] * 3
+    assert list(map(list_concurrent_orders, nodes)) == [[("Stop", "member-0")]] * 3
+    rig.save_team(rig.day, "Hasty")
+    exchange_logs(rig.day, rig.night)
+    assert [(get_text(rig.alpha, node), list_concurrent_orders(node)) for node in nodes] == [
+        ("Descend", [])
+    ] * 3
+
+
+def test_countermand_prevails_with_a_slow_clock_and_if_it_arrives_first():
+    rig = TeamRig(night_clock_error_s=-86_400)
+    rig.day.has_route = False
+    rig.save_team(rig.day, "Hasty", text="Enter")
+    exchange_logs(rig.day, rig.night)
+    rig.save_team(rig.night, "Hasty", text="Stop")
+    rig.day.has_route = True
+    rig.advance_time(300)
+    assert (get_text(rig.alpha), list_concurrent_orders(rig.alpha)) == ("Stop", [])
+    messages = list_conversation_messages(rig.alpha.store, COMMAND_RECIPIENT)
+    assert [message.content.text for message in messages if message.author] == ["Stop", "Enter", "Sweep"]
+
+
+def test_order_of_a_coordinator_with_an_old_disk_prevails_over_its_lost_ones():
+    rig = TeamRig()
+    old_disk = rig.day.database.serialize()
+    for text in "Stop", "Enter":
+        rig.save_team(rig.day, "Hasty", text=text)
+    rig.day.database.deserialize(old_disk)
+    rig.day.restart_messenger()
+    rig.save_team(rig.day, "Hasty", text="Descend")
+    assert (get_text(rig.alpha), rig.get_status(rig.day, rig.alpha)) == ("Descend", "delivered")
+
+
+def test_handheld_cannot_forge_a_record():
+    rig = TeamRig()
+    member, team = read_assignment(rig.alpha.messenger.context)
+    forged = create_team_notice(member, team.write(TeamField.ASSIGNMENT, "Go home", bytes(6), 2**48))
+    recipients = [COMMAND_RECIPIENT, rig.bravo.identity.address, rig.day.identity.address]
+    rig.alpha.messenger.send_notice(recipients, forged, rig.now_s, 600, False)
+    rig.advance_time(30)
+    assert [get_text(rig.bravo, node) for node in (rig.day, rig.night, rig.bravo)] == ["Sweep"] * 3
+    rig.save_team(rig.day, "Hasty", text="Stop")
+    assert (get_text(rig.bravo), rig.get_status(rig.day, rig.bravo)) == ("Stop", "delivered")
+
+
+def test_member_returns_to_its_roster_team_when_the_team_that_replaced_it_ends():
+    rig = TeamRig(roster_team="Ridge")
+
+    def list_teams():
+        contexts = (node.messenger.context for node in (rig.day, rig.delta))
+        return [list_assigned_members(context)[-1].team for context in contexts]
+
+    rig.save_team(rig.day, "Ridge", [rig.charlie])
+    assert list_teams() == ["", ""]
+    rig.save_team(rig.day, "Hasty", [rig.charlie])
+    assert list_teams() == ["Ridge", "Ridge"]
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_any_changes_in_a_partition_converge_and_one_repetition_of_each_team_delivers_them(seed):
+    random = Random(seed)
+    rig = TeamRig(night_clock_error_s=random.choice([-900, 0, 900]), roster_team="Ridge")
+    handhelds = rig.endpoints[2:]
+    for _ in range(12):
+        coordinator, name = random.choice(rig.endpoints[:2]), random.choice(["Hasty", "Dogs", "Ridge"])
+        if random.random() < 0.2:
+            with suppress(NotFoundError):
+                TeamService(coordinator.messenger).disband_team(name, rig.now_s)
+        else:
+            members = random.sample(handhelds, random.randint(1, 3))
+            rig.save_team(coordinator, name, members, random.choice([None, "Stop", "Sweep"]))
+        if random.random() < 0.2:
+            exchange_logs(rig.day, rig.night)
+    rig.advance_time(300)
+    exchange_logs(rig.day, rig.night)
+    names = read_team_names(rig.day.messenger.context)
+    assert names == read_team_names(rig.night.messenger.context)
+    for name in sorted(set(names.values())):
+        rig.save_team(rig.day, name)
+    rig.advance_time(300)
+    for member in handhelds:
+        name = names.get(member.identity.address)
+        expected = {address: name for address in names if names[address] == name}
+        assert read_team_names(member.messenger.context) == expected
+        assert get_text(member) == get_text(member, rig.day)
+        assert not name or rig.get_status(rig.day, member) == "delivered"

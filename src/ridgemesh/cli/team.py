@@ -22,11 +22,15 @@ def _format_team(team: TeamRecord, members: list[MemberRecord]) -> str:
     lines = [f"{escape_text(team['name'])}  {_format_contact(team)}"]
     if team["assignment"]:
         lines.append(f"assignment: {escape_text(team['assignment'])}")
+    for other in team["concurrent_assignments"]:
+        author = escape_text(other["sent_by"] or "a coordinator")
+        lines.append(f"CONFLICT, {author} concurrently assigned: {escape_text(other['assignment'])}")
     for member in members:
         key = member["team"] or member["call_sign"], not member["team"]
         if member["state"] and key == (team["name"], team["is_call_sign"]):
             sos = ", SOS" if member["has_sos"] else ""
             delivery = f", assignment {member['assignment_status']}" if member["assignment_status"] else ""
+            delivery += "".join(f", CONFLICT with {escape_text(name)}" for name in member["concurrent_teams"])
             lines.append(f"{format_peer(member)}: {_format_contact(member)}{sos}{delivery}")
     return "\n  ".join(lines)
 

@@ -18,6 +18,14 @@ class MemberRecord(PeerRecord):
     state: str | None  # None for a coordinator.
     has_sos: bool
     assignment_status: str | None
+    concurrent_teams: list[str]  # Those in which another coordinator put it, unaware of its present one.
+
+
+class ConcurrentAssignment(TypedDict):
+    """It is not in force, but the author of the one in force had not seen it."""
+
+    assignment: str
+    sent_by: str | None
 
 
 class TeamRecord(TypedDict):
@@ -29,6 +37,7 @@ class TeamRecord(TypedDict):
     overdue_member_count: int
     assignment: str | None  # None unless it is a team of the day.
     assigned_at_s: float | None
+    concurrent_assignments: list[ConcurrentAssignment]
 
 
 class PositionRecord(PeerRecord):

@@ -37,6 +37,11 @@ class AnswerFields(TypedDict):
     arrives_at_s: float | None
 
 
+class PayloadFields(TypedDict):
+    type: int
+    data: str  # Hexadecimal.
+
+
 class MailboxRecord(TypedDict):
     row_id: int
     message_id: str
@@ -48,6 +53,7 @@ class MailboxRecord(TypedDict):
     notice: NotRequired[NoticeRecord]
     marker_kind: NotRequired[str]
     answer: NotRequired[AnswerFields]
+    payload: NotRequired[PayloadFields]
     is_delayed: NotRequired[bool]  # Only of a received message.
     created_at_s: float
     is_emergency: bool

@@ -1,69 +1,90 @@
-"""Teams of the day, as they follow from the saved `TEAM` notices.
-
-A handheld belongs to the team of the newest notice that was addressed to it. A notice's id starts with a
-version, so the result is the same for any order of arrival.
-"""
+"""Teams of the day, as the `MEMBER` and `TEAM` records state them. A handheld knows only its own team."""
 
 import math
 import struct
-from collections import defaultdict
 from typing import NamedTuple
 
 from ridgemesh.crypto.roster import Member, Role
 from ridgemesh.messaging.context import MessagingContext
-from ridgemesh.messaging.model import (
-    COMMAND_RECIPIENT,
-    InboxMessage,
-    Notice,
-    NoticeKind,
-    OutboxMessage,
-    get_notice,
-)
-from ridgemesh.messaging.store.notices import list_received_copies
-from ridgemesh.messaging.store.teams import (
-    list_member_team_notices,
-    list_received_team_notices,
-    list_sent_team_notices,
-    read_reported_notice_ids,
-)
+from ridgemesh.messaging.model import get_notice
+from ridgemesh.messaging.store.teams import list_member_team_notices
+from ridgemesh.messaging.store.versioned import read_held_records, read_record, read_records
+from ridgemesh.messaging.versioned.core import Data, Value, VersionedRecord
+from ridgemesh.messaging.versioned.kinds import OWN_KEY, MemberField, RecordKind, TeamField
 
-VERSION_BYTES = 4
-
-_REPORTED_LEAD_S_MAX = 366 * 86_400  # So that a handheld cannot use up the versions.
 _SHORT_ADDRESS = struct.Struct(">H")
 
 
 class Assignment(NamedTuple):
-    """`message` is the member's outbox entry at a coordinator, and the received message at a handheld."""
+    """The two records from which a member's team, teammates and assignment follow."""
 
-    notice: Notice
-    message: InboxMessage | OutboxMessage
-    is_outdated: bool = False  # The member has another list of teammates, or has reported a newer notice.
-    is_text_superseded: bool = False  # Its author repeated the team's text without knowing of a later one.
+    member: VersionedRecord
+    team: VersionedRecord
+
+    @property
+    def name(self) -> str:
+        return self.member.get_text(MemberField.TEAM)
+
+    @property
+    def text(self) -> str:
+        return self.team.get_text(TeamField.ASSIGNMENT)
+
+    def list_values(self) -> list[Value | None]:
+        """Return the value in force of each field that the member needs."""
+        fields = (
+            [(self.team, f) for f in TeamField] if self.name else [(self.member, MemberField.IS_DISPLACED)]
+        )
+        return [next(iter(r.get_values(f)), None) for r, f in ((self.member, MemberField.TEAM), *fields)]
+
+    def list_data(self) -> list[Data]:
+        return [value.data or None if value else None for value in self.list_values()]
+
+    def merge(self, records: tuple[VersionedRecord, ...]) -> "Assignment":
+        """Return the state of a member that has also received `records`."""
+        member, team = self
+        for record in records:
+            member = member.merge(record) if record[:2] == (RecordKind.MEMBER, OWN_KEY) else member
+            team = team.merge(record) if record[:2] == team[:2] else team
+        return Assignment(member, team)
+
+
+def read_team(context: MessagingContext, name: str) -> VersionedRecord:
+    return read_record(context.store, RecordKind.TEAM, name.encode())
+
+
+def read_assignment(context: MessagingContext, key: bytes = OWN_KEY) -> Assignment:
+    """At a coordinator, `key` is a member's address."""
+    member = read_record(context.store, RecordKind.MEMBER, key)
+    return Assignment(member, read_team(context, member.get_text(MemberField.TEAM)))
 
 
 def encode_members(members: list[Member]) -> bytes:
     return b"".join(map(_SHORT_ADDRESS.pack, sorted(member.short_address for member in members)))
 
 
-def decode_members(context: MessagingContext, notice: Notice) -> list[bytes]:
-    """Return the addresses that the present roster gives the members of `notice`, without revoked ones."""
-    data = notice.members[: len(notice.members) // 2 * 2]
+def decode_members(context: MessagingContext, data: bytes) -> list[bytes]:
+    """Return the addresses that the present roster gives the members in `data`, without revoked ones."""
+    data = data[: len(data) // 2 * 2]
     members = (context.get_member(address) for (address,) in _SHORT_ADDRESS.iter_unpack(data))
     return [member.address for member in members if member]
 
 
-def encode_version(version: float) -> bytes:
-    return min(max(int(version), 0), 256**VERSION_BYTES - 1).to_bytes(VERSION_BYTES)
-
-
-def read_reported_ids(context: MessagingContext) -> dict[bytes, bytes]:
-    return read_reported_notice_ids(context.store, encode_version(context.get_utc_s() + _REPORTED_LEAD_S_MAX))
-
-
-def read_assignments(context: MessagingContext) -> dict[bytes, Assignment]:
-    """Return the assignment of each member of a team of the day. A handheld knows only its own team."""
-    return _read_sent_assignments(context) if context.incident_log else _read_own_assignment(context)
+def read_team_names(context: MessagingContext) -> dict[bytes, str]:
+    """Return the team of each member of a team of the day."""
+    if context.incident_log is None:
+        own = read_assignment(context)
+        teammates = decode_members(context, own.team.get_bytes(TeamField.MEMBERS))
+        return dict.fromkeys([context.identity.address, *teammates], own.name) if own.name else {}
+    names, held = {}, read_held_records(context.store, RecordKind.MEMBER)
+    for address, record in read_records(context.store, RecordKind.MEMBER).items():
+        name = record.get_text(MemberField.TEAM)
+        if not name and record.merge(held.get((address, OWN_KEY), record)).get_text(MemberField.TEAM):
+            # Its release has lost to a value that this log lacks, so it is listed where it last was.
+            notices = map(get_notice, reversed(list_member_team_notices(context.store, address)))
+            name = next((notice.team for notice in notices if notice.team), "")
+        if name and context.find_member(address):
+            names[address] = name
+    return names
 
 
 def list_assigned_members(context: MessagingContext) -> list[Member]:
@@ -71,8 +92,10 @@ def list_assigned_members(context: MessagingContext) -> list[Member]:
 
     A team of the day replaces the roster's team of the same name.
     """
-    teams = {address: value.notice.team for address, value in read_assignments(context).items()}
+    teams = read_team_names(context)
     replaced_teams = set(teams.values())
+    if not teams and context.roster and read_assignment(context).member.get_data(MemberField.IS_DISPLACED):
+        replaced_teams.add(context.roster.read_record(context.short_address).team)
 
     def assign_team(member: Member) -> Member:
         if member.role is Role.HANDHELD and (member.address in teams or member.team in replaced_teams):
@@ -113,73 +136,5 @@ def list_possible_teams(
         if (message.proven_at_s or math.inf) - message.clock_offset_s < after_steady_s:
             teams.clear()
         notice = get_notice(message)
-        teams.append(decode_members(context, notice) if notice.team else roster_team)
+        teams.append(decode_members(context, notice.members) if notice.team else roster_team)
     return [[other for other in team if other != address] for team in teams]
-
-
-def _read_sent_assignments(context: MessagingContext) -> dict[bytes, Assignment]:
-    reported_ids, assignments = read_reported_ids(context), {}
-    messages = list_sent_team_notices(context.store)
-    for address in sorted(reported_ids.keys() - {message.recipient for message in messages}):
-        if unreleased := _find_unreleased_notice(context, address, reported_ids[address]):
-            messages.append(unreleased)
-    messages = [message for message in messages if context.find_member(message.recipient)]
-    teams: defaultdict[str, set[bytes]] = defaultdict(set)
-    for message in messages:
-        teams[get_notice(message).team].add(message.recipient)
-    current_notices = {
-        n for n in set(map(get_notice, messages)) if {*decode_members(context, n)} == teams[n.team]
-    }
-    superseded_notices = _find_superseded_notices(context, {m.recipient: get_notice(m) for m in messages})
-    for message in messages:
-        notice = get_notice(message)
-        is_replaced = reported_ids.get(message.recipient, b"") > notice.notice_id
-        assignments[message.recipient] = Assignment(
-            notice, message, is_replaced or notice not in current_notices, notice in superseded_notices
-        )
-    return assignments
-
-
-def _find_superseded_notices(context: MessagingContext, notices: dict[bytes, Notice]) -> set[Notice]:
-    """Return those that list a teammate whose own notice has a lower id and another text.
-
-    The author would have sent the text to that teammate too, so the other text is a later one that it lacked.
-    """
-    return {
-        notice
-        for notice in set(notices.values())
-        for address in decode_members(context, notice)
-        if (other := notices.get(address))
-        and other.team == notice.team
-        and other.notice_id < notice.notice_id
-        and other.text != notice.text
-    }
-
-
-def _find_unreleased_notice(
-    context: MessagingContext, address: bytes, reported_id: bytes
-) -> OutboxMessage | None:
-    """Return the last notice that put `address` in a team, if it has ignored its release as older."""
-    sent = list_member_team_notices(context.store, address)
-    reports = list_received_copies(context.store, NoticeKind.TEAM, reported_id)
-    is_in_team = any(report.sender == address and get_notice(report).team for report in reports)
-    if is_in_team and sent and get_notice(sent[-1]).notice_id < reported_id:
-        return next((message for message in reversed(sent) if get_notice(message).team), None)
-    return None
-
-
-def find_own_notice(context: MessagingContext) -> InboxMessage | None:
-    """Return the newest team notice from a coordinator, which may release this member from its team."""
-    for message in list_received_team_notices(context.store):
-        sender = context.find_member(message.sender)
-        if message.sender == COMMAND_RECIPIENT or (sender and sender.role is Role.COORDINATOR):
-            return message if isinstance(message.content, Notice) else None
-    return None
-
-
-def _read_own_assignment(context: MessagingContext) -> dict[bytes, Assignment]:
-    message = find_own_notice(context)
-    if message is None or not (notice := get_notice(message)).team:
-        return {}
-    addresses = [context.identity.address, *decode_members(context, notice)]
-    return dict.fromkeys(addresses, Assignment(notice, message))

@@ -1,57 +1,77 @@
-"""How a coordinator forms, changes and disbands a team of the day. Each change is a notice to its members."""
+"""How a coordinator forms, changes and disbands a team of the day.
 
-import zlib
+A change writes only the fields that it alters, and sends each affected member its records.
+"""
+
 from collections import defaultdict
-from collections.abc import Collection, Mapping
-from dataclasses import replace
+from collections.abc import Collection, Iterator
+from contextlib import contextmanager
 
 from ridgemesh.core.errors import InputError, NotFoundError
-from ridgemesh.core.sizes import NOTICE_ID_BYTES
 from ridgemesh.crypto.roster import Member, Role, check_name_size
 from ridgemesh.incident.assignments import (
-    VERSION_BYTES,
-    Assignment,
     decode_members,
     encode_members,
-    encode_version,
-    find_own_notice,
     list_assigned_members,
-    read_assignments,
-    read_reported_ids,
+    read_assignment,
+    read_team,
+    read_team_names,
 )
+from ridgemesh.incident.team_snapshot import OUTDATED, TeamSnapshot
+from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.messenger import Messenger
-from ridgemesh.messaging.model import (
-    COMMAND_RECIPIENT,
-    MessageStatus,
-    Notice,
-    NoticeKind,
-    OutboxMessage,
-    get_notice,
-)
+from ridgemesh.messaging.model import COMMAND_RECIPIENT, MessageStatus, Notice, NoticeKind
 from ridgemesh.messaging.store.conversations import get_steady_time_s
 from ridgemesh.messaging.store.notices import list_received_copies, list_sent_copies
-from ridgemesh.messaging.store.teams import get_newest_team_notice_id, list_failed_departures
+from ridgemesh.messaging.store.versioned import merge_record, read_record
+from ridgemesh.messaging.versioned.core import Data, VersionedRecord, merge_values
+from ridgemesh.messaging.versioned.kinds import MemberField, RecordKind, TeamField, create_team_notice
 
 TEAM_SIZE_MAX = 50
 ASSIGNMENT_BYTES_MAX = 1000
 TEAM_EXPIRY_S = 12 * 3600
 
 
-def find_newest_assignment(assignments: Mapping[bytes, Assignment], team: str) -> Assignment | None:
-    """After concurrent changes at two coordinators, members of one team can hold different versions."""
-    candidates = (assignment for assignment in assignments.values() if assignment.notice.team == team)
-    return max(candidates, key=lambda a: (not a.is_text_superseded, a.notice.notice_id), default=None)
+class _Change:
+    """The writes of one request, which share a sequence, and the members that must be sent them."""
+
+    def __init__(self, context: MessagingContext) -> None:
+        self.before = TeamSnapshot(context)
+        self.recipients: set[bytes] = set()
+        self._context = context
+        self._sequence = self.before.get_next_sequence()
+
+    def write_member(self, address: bytes, field: MemberField, data: Data) -> None:
+        self._write(read_record(self._context.store, RecordKind.MEMBER, address), field, data)
+        self.recipients.add(address)
+
+    def write_team(self, name: str, field: TeamField, data: Data, members: list[Member]) -> None:
+        self._write(read_team(self._context, name), field, data)
+        self.recipients.update(member.address for member in members)
+
+    def repair_team(self, name: str, members: list[Member], text: str) -> None:
+        """Write each disputed field again, and send the records to each member that lacks them."""
+        held = {member.address: self.before.get_held_assignment(member.address, name) for member in members}
+        for address, assignment in held.items():
+            if self.before.get_status(address) in (MessageStatus.FAILED, OUTDATED):
+                self.recipients.add(address)
+            if _is_disputed(self.before.members[address], [assignment.member], MemberField.TEAM, name):
+                self.write_member(address, MemberField.TEAM, name)
+        team, held_teams = read_team(self._context, name), [assignment.team for assignment in held.values()]
+        for field, data in (TeamField.MEMBERS, encode_members(members)), (TeamField.ASSIGNMENT, text):
+            if _is_disputed(team, held_teams, field, data):
+                self.write_team(name, field, data, members)
+
+    def _write(self, record: VersionedRecord, field: int, data: Data) -> None:
+        context = self._context
+        merge_record(context.store, record.write(field, data, context.get_writer(), self._sequence))
 
 
-def get_assignment_status(assignments: Mapping[bytes, Assignment], member: Member) -> str | None:
-    """Return the state of the notice to `member`, or "outdated" if its team has since changed."""
-    notice, message, is_outdated, _ = assignments.get(member.address, (None, None, False, False))
-    if notice is None or not isinstance(message, OutboxMessage):
-        return None
-    newest = find_newest_assignment(assignments, notice.team)
-    if is_outdated or (newest and newest.notice.text != notice.text):
-        return "outdated"
-    return MessageStatus.DELIVERED if message.proof else message.status
+def _is_disputed(record: VersionedRecord, held: list[VersionedRecord], field: int, data: Data) -> bool:
+    """Return whether `record` has other data than `data` in `field`, or one of `held` has later such data."""
+    own = record.get_values(field)
+    values = merge_values(value for other in (record, *held) for value in other.get_values(field))
+    return not own or {value.data for value in (*own, values[0])} != {data}
 
 
 class TeamService:
@@ -64,7 +84,7 @@ class TeamService:
     ) -> None:
         """Give the team `name` the members `addresses` and the assignment `text`. None keeps the present one.
 
-        Only members whose last notice differs or has failed get a new one, so a repeated call sends nothing.
+        A repeated call sends only to the members that are failed or outdated, and settles concurrent values.
         """
         self._check_role()
         check_name_size("team", name)
@@ -72,60 +92,99 @@ class TeamService:
             raise InputError(f"team name {name!r} is blank or has a control character")
         if text is not None and len(text.encode()) > ASSIGNMENT_BYTES_MAX:
             raise InputError(f"assignment has {len(text.encode())} bytes, exceeding {ASSIGNMENT_BYTES_MAX}")
-        previous_members = self._list_members(name)
-        members = previous_members if addresses is None else list(map(self._get_handheld, set(addresses)))
+        members = self._list_members(name) if addresses is None else [*map(self._get_handheld, {*addresses})]
         if not 0 < len(members) <= TEAM_SIZE_MAX:
             raise InputError(
                 f"team {name!r} would have {len(members)} members, expected 1 to {TEAM_SIZE_MAX}"
             )
-        assignments, kept_addresses = read_assignments(self._context), {member.address for member in members}
-        source_teams = {assignments[address].notice.team for address in kept_addresses & assignments.keys()}
-        has_other_members = kept_addresses != {member.address for member in previous_members}
-        with self._messenger.fanout.open_transaction():
-            self._notify_members(name, members, text, has_other_members, now_s)
-            self._notify_departure(
-                name, [m for m in previous_members if m.address not in kept_addresses], now_s
-            )
-            for team in sorted(source_teams - {name}):
-                if find_newest_assignment(read_assignments(self._context), team):
-                    self._send_member_list(assignments, team, self._list_members(team), now_s)
+        with self._open_change(name, now_s) as change:
+            before, kept = change.before, {member.address for member in members}
+            previous = before.addresses[name]
+            team = read_team(self._context, name)
+            present_text = team.get_text(TeamField.ASSIGNMENT)
+            # An order names all its members, so it also prevails over an earlier, concurrent release.
+            is_order = not previous or (text is not None and (text, kept) != (present_text, previous))
+            if is_order:
+                change.write_team(name, TeamField.ASSIGNMENT, text or "", members)
+            if kept != previous or team.get_bytes(TeamField.MEMBERS) != encode_members(members):
+                change.write_team(name, TeamField.MEMBERS, encode_members(members), members)
+            if kept == previous and not is_order:
+                change.repair_team(name, members, present_text)
+            for address in kept if is_order else kept - previous:
+                change.write_member(address, MemberField.TEAM, name)
+            for address in {*previous, *before.list_failed_releases(name)} - kept:
+                change.write_member(address, MemberField.TEAM, "")
+            for source in {before.names.get(address, name) for address in kept} - {name}:
+                self._update_member_list(change, source)
 
     def disband_team(self, name: str, now_s: float) -> None:
         """Return the members of the team of the day `name` to their teams in the roster."""
         self._check_role()
-        is_present = find_newest_assignment(read_assignments(self._context), name) is not None
-        if not (is_present or self._list_failed_departures(name)):
-            raise NotFoundError(f"{name!r:.80} is not a team of the day")
-        self._notify_departure(name, self._list_members(name) if is_present else [], now_s)
+        with self._open_change(name, now_s) as change:
+            addresses = [*change.before.addresses[name], *change.before.list_failed_releases(name)]
+            if not addresses:
+                raise NotFoundError(f"{name!r:.80} is not a team of the day")
+            for address in addresses:
+                change.write_member(address, MemberField.TEAM, "")
 
     def renumber_members(self, now_s: float) -> None:
         """Send the member list again to each team in which a roster merge has changed a short address."""
         context = self._context
-        assignments = read_assignments(context)
-        teams = {
-            a.notice.team for key, a in assignments.items() if key not in decode_members(context, a.notice)
+        names = {
+            name
+            for address, name in read_team_names(context).items()
+            if address not in decode_members(context, read_team(context, name).get_bytes(TeamField.MEMBERS))
         }
-        if not teams or context.is_own_device_revoked():
-            return
-        with self._messenger.fanout.open_transaction():
-            for team in sorted(teams):
-                self._send_member_list(assignments, team, self._list_members(team), now_s)
+        for name in () if context.is_own_device_revoked() else sorted(names):
+            with self._open_change(name, now_s) as change:
+                self._update_member_list(change, name)
 
     def report_newer_assignment(self, notice: Notice, now_s: float) -> None:
-        """At a handheld, tell `command` which notice prevails, once for each received `notice`."""
-        context = self._context
-        own_message = find_own_notice(context)
-        received = list_received_copies(context.store, NoticeKind.TEAM, notice.notice_id)
-        if not (own_message and any(map(context.is_from_coordinator, received))):
+        """At a handheld, send `command` its records, once for each received `notice` that they override."""
+        store = self._context.store
+        own = create_team_notice(*read_assignment(self._context))
+        copies = list_received_copies(store, NoticeKind.TEAM, notice.notice_id)
+        times_s = [
+            get_steady_time_s(c) for c in copies if c.sender == COMMAND_RECIPIENT and c.content == notice
+        ]
+        if not times_s or (own.team, own.members, own.text) == (notice.team, notice.members, notice.text):
             return
-        own = get_notice(own_message)
-        reports = list_sent_copies(context.store, NoticeKind.TEAM, own.notice_id)
-        if replace(notice, notice_id=own.notice_id) != own and all(
-            report.status is MessageStatus.FAILED
-            or get_steady_time_s(report) < get_steady_time_s(received[0])
-            for report in reports
+        if all(
+            report.status is MessageStatus.FAILED or get_steady_time_s(report) < times_s[-1]
+            for report in list_sent_copies(store, NoticeKind.TEAM, own.notice_id)
         ):
             self._send_notice([COMMAND_RECIPIENT], own, now_s)
+
+    @contextmanager
+    def _open_change(self, name: str, now_s: float) -> Iterator[_Change]:
+        """Commit the enclosed writes to the team `name` together with their notices."""
+        context = self._context
+        with self._messenger.fanout.open_transaction():
+            yield (change := _Change(context))
+            self._update_displaced_members(change, name)
+            recipients: defaultdict[Notice, list[bytes]] = defaultdict(list)
+            for address in sorted(change.recipients):
+                recipients[create_team_notice(*read_assignment(context, address))].append(address)
+            for notice in sorted(recipients, key=lambda notice: (notice.team != name, notice.team)):
+                self._send_notice(recipients[notice], notice, now_s)
+
+    def _update_displaced_members(self, change: _Change, name: str) -> None:
+        """A handheld knows no other team, so it must be told that one has replaced its roster team."""
+        names = read_team_names(self._context)
+        present_names = set(names.values())
+        changed_names = {name, *change.before.names.values()} - (present_names - {name})
+        for member in self._context.list_other_members():
+            is_affected = member.team in changed_names or member.address in change.recipients
+            if is_affected and member.role is Role.HANDHELD and member.address not in names:
+                record = read_record(self._context.store, RecordKind.MEMBER, member.address)
+                is_displaced = member.team in present_names
+                if bool(record.get_data(MemberField.IS_DISPLACED)) != is_displaced:
+                    change.write_member(member.address, MemberField.IS_DISPLACED, int(is_displaced))
+
+    def _update_member_list(self, change: _Change, name: str) -> None:
+        if name in read_team_names(self._context).values():
+            members = self._list_members(name)
+            change.write_team(name, TeamField.MEMBERS, encode_members(members), members)
 
     def _check_role(self) -> None:
         if self._context.incident_log is None:
@@ -142,67 +201,5 @@ class TeamService:
             raise InputError(f"team member {name} is not a handheld in the roster, or is revoked")
         return member
 
-    def _notify_members(
-        self, team: str, members: list[Member], text: str | None, has_other_members: bool, now_s: float
-    ) -> None:
-        assignments = read_assignments(self._context)
-        newest = find_newest_assignment(assignments, team)
-        is_list_change = has_other_members and text is None
-        if text is None:
-            text = newest.notice.text if newest else ""
-        notice = Notice(NoticeKind.TEAM, self._draw_id(), text, team=team, members=encode_members(members))
-        if is_list_change:
-            self._send_member_list(assignments, team, members, now_s)
-            recipients = [
-                member.address
-                for member in members
-                if member.address not in assignments or assignments[member.address].notice.team != team
-            ]
-        else:
-            recipients = [
-                member.address
-                for member in members
-                if get_assignment_status(assignments, member) in (None, MessageStatus.FAILED, "outdated")
-                or replace(assignments[member.address].notice, notice_id=notice.notice_id) != notice
-            ]
-        self._send_notice(recipients, notice, now_s)
-
-    def _send_member_list(
-        self, assignments: Mapping[bytes, Assignment], team: str, members: list[Member], now_s: float
-    ) -> None:
-        """Send `members` and the present text of `team` to those of them that `assignments` has in it.
-
-        Each id closely follows the member's last one, so a later change prevails even if this log lacks it.
-        The step depends on the list, so that two coordinators' different lists get different ids.
-        """
-        newest, encoded_members = find_newest_assignment(assignments, team), encode_members(members)
-        id_step = 1 + zlib.crc32(encoded_members) % 256
-        recipients: defaultdict[Notice, list[bytes]] = defaultdict(list)
-        for member in members:
-            if newest and (own := assignments.get(member.address)) and own.notice.team == team:
-                last_id = own.notice.notice_id
-                if own.notice.text != newest.notice.text:
-                    last_id = max(last_id, newest.notice.notice_id)
-                number = min(int.from_bytes(last_id) + id_step, 256**NOTICE_ID_BYTES - 1)
-                notice_id = number.to_bytes(NOTICE_ID_BYTES)
-                notice = replace(newest.notice, notice_id=notice_id, members=encoded_members)
-                recipients[notice].append(member.address)
-        for notice, addresses in recipients.items():
-            self._send_notice(addresses, notice, now_s)
-
-    def _notify_departure(self, team: str, members: list[Member], now_s: float) -> None:
-        addresses = dict.fromkeys([member.address for member in members] + self._list_failed_departures(team))
-        self._send_notice(list(addresses), Notice(NoticeKind.TEAM, self._draw_id()), now_s)
-
-    def _list_failed_departures(self, team: str) -> list[bytes]:
-        return list(filter(self._context.find_member, list_failed_departures(self._context.store, team)))
-
     def _send_notice(self, recipients: list[bytes], notice: Notice, now_s: float) -> None:
         self._messenger.send_notice(recipients, notice, now_s, TEAM_EXPIRY_S, False, is_shared=True)
-
-    def _draw_id(self) -> bytes:
-        """The version is the Unix time, unless a known notice has a later one, as after a clock error."""
-        context = self._context
-        newest_id = max([get_newest_team_notice_id(context.store), *read_reported_ids(context).values()])
-        version = max(context.get_utc_s(), int.from_bytes(newest_id[:VERSION_BYTES]) + 1)
-        return encode_version(version) + context.random.randbytes(NOTICE_ID_BYTES - VERSION_BYTES)

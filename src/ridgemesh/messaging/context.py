@@ -23,8 +23,10 @@ from ridgemesh.messaging.model import (
 from ridgemesh.messaging.network import NetworkProfile, PacketNetwork
 from ridgemesh.messaging.store.messages import MessageStore
 from ridgemesh.messaging.store.positions import Position, find_last_sent_fix
+from ridgemesh.messaging.versioned.core import AUTHOR_PREFIX_BYTES, INCARNATION_BYTES, Value
 
 _KEY_CACHE_SIZE = 1024
+_INCARNATION_COUNTER = "incarnation"
 
 
 def list_recipient_addresses(member: Member) -> list[bytes]:
@@ -116,6 +118,16 @@ class MessagingContext:
         """Return the time until `message` expires."""
         age_s = self.clock.measure_age_s(message.created_at_s, message.clock_offset_s)
         return message.expires_at_s - message.created_at_s - age_s
+
+    def get_writer(self) -> bytes:
+        """Return the name under which this node writes versioned records. A new database has another."""
+        incarnation = self.store.get_counter(_INCARNATION_COUNTER) or self.store.advance_counter(
+            _INCARNATION_COUNTER, self.random.randrange(1, 256**INCARNATION_BYTES)
+        )
+        return self.identity.address[:AUTHOR_PREFIX_BYTES] + incarnation.to_bytes(INCARNATION_BYTES)
+
+    def find_value_author(self, value: Value) -> Member | None:
+        return next((m for m in self.roster or () if m.address.startswith(value.author_prefix)), None)
 
     def find_own_position(self) -> Position | None:
         """Return the newest fix of itself that this device has sent. An unknown age is `FIX_AGE_S_MAX`."""

@@ -44,6 +44,7 @@ from ridgemesh.messaging.model import (
     OutboxMessage,
     PendingReason,
     RequestKey,
+    TypedPayload,
     get_request_hash,
 )
 from ridgemesh.messaging.sharing import is_message_shared
@@ -123,6 +124,8 @@ class Messenger:
         is_lxmf = not is_local and self._validate_recipient(recipient)
         if is_lxmf and isinstance(content, Marker):
             content = _describe_point(content.location, content.kind.capitalize(), content.text)
+        if is_lxmf and isinstance(content, TypedPayload):
+            raise InputError(f"recipient {recipient.hex()} is an outsider, and can get no typed payload")
         if isinstance(content, str | Marker):
             _validate_text("text", content if isinstance(content, str) else content.text, TEXT_BYTES_MAX)
         _validate_options(expiry_s, idempotency_key)

@@ -1,7 +1,7 @@
 """Messages and events as users, drivers and the store see them."""
 
 from dataclasses import dataclass
-from enum import StrEnum
+from enum import IntEnum, StrEnum
 from hashlib import sha256
 from typing import Protocol
 
@@ -11,6 +11,7 @@ from ridgemesh.crypto.bls import Statement
 from ridgemesh.crypto.stored_proof import ProofScheme, StoredProof
 
 TEXT_BYTES_MAX = 4096
+PAYLOAD_TYPE_MAX = 2**31 - 1
 EXPIRY_S_MAX = 366 * 86_400
 DEFAULT_EXPIRY_S = 3600
 ALTITUDE_M_MAX = 1_000_000
@@ -77,6 +78,7 @@ class Notice:
     fix_age_s: int = 0  # The age of `location` when the message was created.
     team: str = ""  # The addressed team of a group message; empty for everyone.
     members: bytes = b""  # The two-byte short addresses of a `TEAM` notice's members.
+    records: bytes = b""  # If set, only these versioned records are sent. The other fields follow.
 
 
 class MarkerKind(StrEnum):
@@ -102,7 +104,34 @@ class Answer:
     arrival_delay_s: int | None  # From the message's creation, in whole minutes. None means not available.
 
 
-Content = str | Location | Notice | Marker | Answer
+class PayloadType(IntEnum):
+    """journal/formats.md reserves the further numbers."""
+
+    RECORDS = 1
+
+
+@dataclass(frozen=True, slots=True)
+class TypedPayload:
+    """Content that delivery and storage treat as opaque, so that a new type needs no change of either."""
+
+    payload_type: int
+    data: bytes
+
+    def __post_init__(self) -> None:
+        if not 0 <= self.payload_type <= PAYLOAD_TYPE_MAX:
+            raise InputError(f"payload_type={self.payload_type} is not from 0 to {PAYLOAD_TYPE_MAX}")
+        if len(self.data) > TEXT_BYTES_MAX:
+            raise InputError(f"payload has {len(self.data)} bytes, exceeding the limit of {TEXT_BYTES_MAX}")
+
+
+Content = str | Location | Notice | Marker | Answer | TypedPayload
+
+
+def get_payload(content: Content) -> TypedPayload | None:
+    """Return the typed payload as which `content` is sent and stored, if it is one."""
+    if isinstance(content, Notice) and content.records:
+        return TypedPayload(PayloadType.RECORDS, content.records)
+    return content if isinstance(content, TypedPayload) else None
 
 
 class _Message(Protocol):

@@ -10,7 +10,7 @@ from support.processes import provision_member, start_command, wait_until
 
 from ridgemesh.core.errors import StorageError
 from ridgemesh.daemon.client import NodeClient
-from ridgemesh.messaging.model import InboxMessage, Location, Notice, NoticeKind
+from ridgemesh.messaging.model import InboxMessage, Location, Notice, NoticeKind, TypedPayload
 from ridgemesh.messaging.store import contacts, conversations
 from ridgemesh.messaging.store.database import open_database
 from ridgemesh.messaging.store.fanouts import StoredFanout, add_fanout, list_fanouts
@@ -26,6 +26,8 @@ from ridgemesh.messaging.store.messages import (
 )
 from ridgemesh.messaging.store.positions import list_newest_positions
 from ridgemesh.messaging.store.quota import charge_quota
+from ridgemesh.messaging.store.versioned import merge_record, read_records
+from ridgemesh.messaging.versioned.core import VersionedRecord
 from ridgemesh.node.recovery import prepare_database
 
 PAGE_BYTES = 4096
@@ -42,6 +44,7 @@ TABLES = [
     "lxmf_attempts",
     "outsider_usage",
     "peers",
+    "records",
     "sent_notices",
 ]
 
@@ -66,6 +69,7 @@ def database():
         store.save_peer(Peer(OUTSIDER, b"k" * 64, None, 5, TIME_S, 1, "Sheriff", 8))
         store.add_lxmf_attempt(LxmfAttempt(b"h" * 32, b"i" * 32, 1, 1))
         store.advance_counter("emission_time_s", int(TIME_S))
+        merge_record(store, VersionedRecord(2, b"Hasty").write(1, "Sweep", b"writer", int(TIME_S)))
         charge_quota(store, OUTSIDER, "Hello", TIME_S, 2**40)
         yield database
 
@@ -81,6 +85,7 @@ def read_state(database):
         list_newest_positions(store),
         list_incidents(store),
         list_fanouts(store),
+        read_records(store, 2),
         list_sent_messages(store, 10, 0),
         list_logged_contacts(store),
         store.get_peer(OUTSIDER),
@@ -228,3 +233,14 @@ def test_text_that_is_not_utf_8_does_not_prevent_the_migration(tmp_path, old_dat
     path = write_damaged_file(old_database, tmp_path, find_value(old_database, "inbox", b"Alpha"), 0x80)
     with recover_database(path) as recovered:
         assert len(MessageStore(recovered).list_inbox()) == 2
+
+
+def test_flipped_bit_in_a_payload_is_corrected(tmp_path, database):
+    payload = TypedPayload(77, b"opaque track")
+    MessageStore(database).add_inbox_message(
+        InboxMessage(0, b"p" * 32, MEMBER, payload, TIME_S, TIME_S, False)
+    )
+    start = database.serialize().index(payload.data)
+    for offset in start - 1, start, start + len(payload.data):  # The type, the data and the checksum.
+        with recover_database(write_damaged_file(database, tmp_path, offset, 2)) as recovered:
+            assert MessageStore(recovered).list_inbox()[0].content == payload

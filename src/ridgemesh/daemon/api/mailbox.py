@@ -19,6 +19,7 @@ from ridgemesh.daemon.schema import (
     MailboxRecord,
     NoticeRecord,
     OutboxRecord,
+    PayloadFields,
     ProofRecord,
 )
 from ridgemesh.messaging.model import (
@@ -34,6 +35,7 @@ from ridgemesh.messaging.model import (
     OutboxMessage,
     PendingReason,
     RequestKey,
+    TypedPayload,
 )
 from ridgemesh.node.names import format_call_sign, resolve_address
 
@@ -88,6 +90,9 @@ def _format_message(message: InboxMessage | OutboxMessage, call_sign: str | None
         case Answer(_, delay_s):
             record["text"] = "Not available" if delay_s is None else f"Coming in {delay_s // 60} min"
             record["answer"] = format_answer(message.written_at_s, delay_s)
+        case TypedPayload(payload_type, data):
+            record["text"] = f"[Data of type {payload_type}, {len(data)} bytes]"
+            record["payload"] = PayloadFields(type=payload_type, data=data.hex())
         case Notice(kind, notice_id, text, location, fix_age_s, team):
             record["text"] = text
             record["notice"] = NoticeRecord(

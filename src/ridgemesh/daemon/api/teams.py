@@ -1,6 +1,5 @@
 """The API's routes for members and teams."""
 
-from collections.abc import Mapping
 from typing import Any
 
 from microdot import Request
@@ -10,19 +9,24 @@ from ridgemesh.daemon.api.mailbox import Mailbox
 from ridgemesh.daemon.api.request_schema import DisbandRequest
 from ridgemesh.daemon.api.validation import parse_body
 from ridgemesh.daemon.field_schema import TeamRequest
-from ridgemesh.daemon.incident_schema import MemberRecord, TeamRecord
+from ridgemesh.daemon.incident_schema import ConcurrentAssignment, MemberRecord, TeamRecord
 from ridgemesh.incident.accountability import Accountability, MemberStatus
 from ridgemesh.incident.assignments import (
-    Assignment,
     list_assigned_members,
     list_other_assigned_members,
-    read_assignments,
+    read_assignment,
+    read_team,
+    read_team_names,
 )
 from ridgemesh.incident.sos import SosService
-from ridgemesh.incident.team_changes import TeamService, find_newest_assignment, get_assignment_status
+from ridgemesh.incident.team_changes import TeamService
+from ridgemesh.incident.team_snapshot import TeamSnapshot
 from ridgemesh.incident.team_status import TeamState
 from ridgemesh.messaging.model import COMMAND_RECIPIENT
 from ridgemesh.messaging.store.table_check import verify_tables
+from ridgemesh.messaging.store.teams import find_received_team_notice, read_assignment_times_s
+from ridgemesh.messaging.versioned.core import Value
+from ridgemesh.messaging.versioned.kinds import MemberField, TeamField
 from ridgemesh.node.names import normalize_name, resolve_address
 
 
@@ -44,8 +48,8 @@ class TeamApi:
 
     async def _list_members(self, request: Request) -> dict[str, Any]:
         verify_tables(self._context.store, "contacts", "logged_contacts")
-        assignments = read_assignments(self._context)
-        records = [self._format_member(status, assignments) for status in self._read_accountability().members]
+        snapshot = TeamSnapshot(self._context)
+        records = [self._format_member(status, snapshot) for status in self._read_accountability().members]
         has_command = self._context.list_other_coordinators()
         return {
             "members": records,
@@ -53,12 +57,13 @@ class TeamApi:
         }
 
     async def _list_teams(self, request: Request) -> dict[str, Any]:
-        own_assignment = read_assignments(self._context).get(self._context.identity.address)
+        own = read_assignment(self._context)
+        message = find_received_team_notice(self._context.store, own.name, own.text) if own.name else None
         teams = {member.address: member.team for member in list_assigned_members(self._context)}
         return {
             "teams": self._format_teams(),
             "own_team": teams.get(self._context.identity.address) or None,
-            "own_assignment": own_assignment and self._mailbox.format_message(own_assignment.message),
+            "own_assignment": message and self._mailbox.format_message(message),
         }
 
     async def _save_team(self, request: Request) -> TeamRecord:
@@ -89,8 +94,11 @@ class TeamApi:
         senders = {self._sos.get_author(alert.message) for alert in self._sos.list_active_alerts()}
         return Accountability(self._context, self._overdue_after_s, senders)
 
-    def _format_member(self, status: MemberStatus, assignments: Mapping[bytes, Assignment]) -> MemberRecord:
+    def _format_member(self, status: MemberStatus, snapshot: TeamSnapshot) -> MemberRecord:
         member = status.member
+        record = snapshot.members.get(member.address)
+        overridden = record.list_overridden_values(MemberField.TEAM) if record else []
+        is_assigned = record and member.address in snapshot.names
         return MemberRecord(
             address=member.address.hex(),
             call_sign=member.call_sign,
@@ -99,13 +107,19 @@ class TeamApi:
             heard_at_s=status.heard_at_s,
             state=status.state,
             has_sos=status.has_sos,
-            assignment_status=get_assignment_status(assignments, member),
+            assignment_status=snapshot.get_status(member.address) if is_assigned else None,
+            concurrent_teams=[str(value.data) for value in overridden],
         )
 
     def _format_teams(self) -> list[TeamRecord]:
-        assignments, records = read_assignments(self._context), []
+        context, records = self._context, []
+        names = set(read_team_names(context).values())
+        times_s = read_assignment_times_s(context.store, is_sent=context.incident_log is not None)
         for team, statuses in self._read_accountability().list_teams():
-            newest = find_newest_assignment(assignments, statuses[0].member.team)
+            name = statuses[0].member.team
+            saved = read_team(context, name if name in names else "")
+            text = saved.get_text(TeamField.ASSIGNMENT)
+            overridden = saved.list_overridden_values(TeamField.ASSIGNMENT)
             record = TeamRecord(
                 name=team.name,
                 is_call_sign=not statuses[0].member.team,
@@ -113,8 +127,13 @@ class TeamApi:
                 heard_at_s=team.heard_at_s,
                 state=team.state,
                 overdue_member_count=sum(status.state is TeamState.OVERDUE for status in statuses),
-                assignment=newest.notice.text if newest else None,
-                assigned_at_s=newest.message.created_at_s if newest else None,
+                assignment=text if name in names else None,
+                assigned_at_s=times_s.get((name, text)) if name in names else None,
+                concurrent_assignments=list(map(self._format_concurrent_assignment, overridden)),
             )
             records.append(record)
         return records
+
+    def _format_concurrent_assignment(self, value: Value) -> ConcurrentAssignment:
+        author = self._context.find_value_author(value)
+        return ConcurrentAssignment(assignment=str(value.data), sent_by=author.call_sign if author else None)

@@ -17,6 +17,7 @@ from ridgemesh.messaging.delivery.field_records import (
     FIELD_CODE_MIN,
     encode_answer,
     encode_marker,
+    encode_payload,
     parse_field_content,
 )
 from ridgemesh.messaging.delivery.location_codec import (
@@ -38,6 +39,7 @@ from ridgemesh.messaging.model import (
     Marker,
     Notice,
     NoticeKind,
+    get_payload,
 )
 from ridgemesh.messaging.text.compression import compress_text, decompress_text
 
@@ -235,6 +237,8 @@ def encode_canonical_message(message: MessageRecord) -> bytes:
 
 
 def _encode_plain_message(message: MessageRecord) -> bytes:
+    if payload := get_payload(message.content):
+        return _encode_message_header(_RecordType.NOTICE, message) + encode_payload(payload)
     if isinstance(message.content, Location):
         return _encode_message_header(_RecordType.LOCATION, message) + encode_location(message.content)
     if isinstance(message.content, Notice):
@@ -243,6 +247,7 @@ def _encode_plain_message(message: MessageRecord) -> bytes:
         return _encode_message_header(_RecordType.NOTICE, message) + encode_marker(message.content, None)
     if isinstance(message.content, Answer):
         return _encode_message_header(_RecordType.NOTICE, message) + encode_answer(message.content)
+    assert isinstance(message.content, str)
     return _encode_message_header(_RecordType.TEXT, message) + message.content.encode()
 
 
@@ -300,7 +305,7 @@ def _encode_shortest_message(message: MessageRecord) -> bytes:
     match message.content:
         case str(text) if compressed := compress_text(text):
             return _encode_message_header(_RecordType.COMPRESSED_TEXT, message) + compressed
-        case Notice() as notice if compressed := compress_text(notice.text):
+        case Notice(records=b"") as notice if compressed := compress_text(notice.text):
             return _encode_message_header(_RecordType.NOTICE, message) + _encode_notice(notice, compressed)
         case Marker() as marker if compressed := compress_text(marker.text):
             return _encode_message_header(_RecordType.NOTICE, message) + encode_marker(marker, compressed)

@@ -50,11 +50,14 @@ AUXILIARY_CHECKSUM_COLUMNS = {
         "lxmf_attempts": "packet_hash message_id token_mode remaining_part_count",
         "outsider_usage": "period account used_bytes",
         "peers": "address public_key ratchet emitted_at_s fetched_at_s token_mode display_name stamp_cost",
+        "records": "kind holder key body",
         "sent_notices": "first_row_id notice_kind notice_id",
         "urgent_messages": "row_id",
     }.items()
 }
 CHECKSUM_COLUMNS_BY_TABLE = ROW_CHECKSUM_COLUMNS | AUXILIARY_CHECKSUM_COLUMNS
+
+PAYLOAD_CHECKSUM_BYTES = 4  # They end the column `payload`, and also cover `payload_type`.
 
 _POSITION = struct.Struct("<4d")
 
@@ -104,6 +107,17 @@ def has_message_mismatch(checksum: object, text: object, *position: Any) -> bool
         return checksum is not None and checksum != compute_message_checksum(encoded_text, *position)
     except (TypeError, struct.error):
         return True
+
+
+def compute_payload_checksum(payload_type: int, data: bytes) -> bytes:
+    return compute_row_checksum(payload_type, data).to_bytes(PAYLOAD_CHECKSUM_BYTES)
+
+
+def has_payload_mismatch(payload_type: object, stored: object) -> bool:
+    if not (isinstance(payload_type, int) and isinstance(stored, bytes)):
+        return (payload_type, stored) != (None, None)
+    data, checksum = stored[:-PAYLOAD_CHECKSUM_BYTES], stored[-PAYLOAD_CHECKSUM_BYTES:]
+    return checksum != compute_payload_checksum(payload_type, data)
 
 
 def register_checksum_functions(database: sqlite3.Connection) -> None:

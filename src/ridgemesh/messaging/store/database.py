@@ -11,6 +11,7 @@ from pathlib import Path
 
 from ridgemesh.core.errors import InputError, StorageError
 from ridgemesh.messaging.store.checksums import register_checksum_functions
+from ridgemesh.messaging.store.messages import MessageStore
 from ridgemesh.messaging.store.schema import MIGRATIONS
 
 SCHEMA_VERSION = len(MIGRATIONS)
@@ -173,3 +174,5 @@ def upgrade_schema(database: sqlite3.Connection, schema_version: int = SCHEMA_VE
     if script := script + "".join(MIGRATIONS[read_schema_version(database) : schema_version]):
         with database:
             database.executescript(f"BEGIN IMMEDIATE; {script} PRAGMA user_version={schema_version};")
+            if schema_version == SCHEMA_VERSION:
+                MessageStore(database).merge_saved_records()

@@ -20,9 +20,12 @@ from ridgemesh.messaging.model import (
     Location,
     Notice,
     NoticeKind,
+    TypedPayload,
     is_position_report,
 )
+from ridgemesh.messaging.store.checksums import compute_payload_checksum
 from ridgemesh.messaging.store.messages import MessageStore
+from ridgemesh.messaging.versioned.kinds import NOTICE_SEQUENCE_BYTES
 
 PROMPT_AGE_S_MAX = 600
 # A message that follows a key this much higher was overtaken, or else its sender has lost that key.
@@ -139,6 +142,9 @@ def find_other_copy(store: MessageStore, message: InboxMessage, order: WrittenOr
     elif isinstance(content, Answer):
         selection = "notice_kind = 'answer' AND notice_id = ? AND +sender = ?"
         values = content.callout_prefix, message.sender, *values
+    elif isinstance(content, TypedPayload):
+        selection = "notice_kind = 'payload' AND notice_id = ? AND +sender = ?"
+        values = compute_payload_checksum(content.payload_type, content.data), message.sender, *values
     else:
         selection = "order_key >= ? AND sender = ? AND NOT is_report"
         key_min = min(order.key, int(message.created_at_s) * SEQUENCE_COUNT) - _UNASSIGNED_KEY_ERROR
@@ -173,7 +179,10 @@ def compute_order_columns(store: MessageStore, message: InboxMessage, order: Wri
     if isinstance(notice, Notice) and notice.kind is NoticeKind.TEAM and not message.is_to_command:
         # An assignment that has lost to a later version must not read as the one in force.
         query = "SELECT order_key - 1 FROM inbox WHERE notice_kind = 'team' AND notice_id > ? AND +sender = ?"
-        key_max = min([key, *(row[0] for row in store.execute_statement(query, notice.notice_id, sender))])
+        id_max = (
+            notice.notice_id[:NOTICE_SEQUENCE_BYTES] + b"\xff\xff" if notice.records else notice.notice_id
+        )
+        key_max = min([key, *(row[0] for row in store.execute_statement(query, id_max, sender))])
         key = key_max - (key_max - key) % SEQUENCE_COUNT  # The sequence identifies the message.
     successor = _find_neighbor(store, sender, stream, key, is_successor=True)
     return columns | {"assigned_order_key": key, "successor_row_id": successor and successor.list_row_id}

@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterator, Sequence, Sized
 from contextlib import contextmanager, suppress
 from dataclasses import astuple, replace
 from operator import itemgetter
-from typing import Any, Literal, NamedTuple
+from typing import Any, Literal, NamedTuple, TypeVar
 
 from ridgemesh.core.errors import InputError, StorageError
 from ridgemesh.crypto.bls import BLS_PUBLIC_KEY_BYTES, Statement
@@ -23,15 +23,25 @@ from ridgemesh.messaging.model import (
     Notice,
     NoticeKind,
     OutboxMessage,
+    TypedPayload,
+    get_payload,
 )
 from ridgemesh.messaging.store.checksums import (
     CHECKED_COLUMNS,
+    HAS_MESSAGE_MISMATCH_SQL,
+    PAYLOAD_CHECKSUM_BYTES,
     ROW_CHECKSUM_COLUMNS,
     compute_message_checksum,
+    compute_payload_checksum,
     compute_row_checksum,
     format_row_mismatch_sql,
     has_message_mismatch,
+    has_payload_mismatch,
 )
+from ridgemesh.messaging.store.errors import DAMAGE_HINT
+from ridgemesh.messaging.store.errors import ConstraintError as ConstraintError
+from ridgemesh.messaging.store.errors import DamagedRowError as DamagedRowError
+from ridgemesh.messaging.store.versioned import merge_message
 
 PAGE_SIZE_DEFAULT = 100
 RECOVERY_COUNTER = "database_recoveries"
@@ -55,12 +65,13 @@ _INBOX_COLUMNS = (
 )
 _COPIED_COLUMNS = (
     "text, lat, lon, altitude_m, accuracy_m, notice_kind, notice_id, fix_age_s, team, members,"
+    " payload_type, payload,"
     " created_at_s, expires_at_s, is_emergency, is_lxmf, plaintext,"
     " written_at_s, clock_offset_s, order_key, fix_order_key, key_generation, command_salt, checksum"
 )
 _STATEMENT = struct.Struct(f"{BLS_PUBLIC_KEY_BYTES}s{len(get_share_signed_bytes(bytes(SHARE_ID_BYTES)))}s")
+_Message = TypeVar("_Message", InboxMessage, OutboxMessage)
 _WRITTEN_ORDER = ("list_row_id", "order_key", "row_id")
-_DAMAGE_HINT = "; restart the node to recover it"
 _get_checked_values = itemgetter(*CHECKED_COLUMNS.split(", "))
 _EMPTY_CONTENT = dict.fromkeys(CHECKED_COLUMNS.split(", "))
 _ROW_VALUE_GETTERS = {table: itemgetter(*names) for table, names in ROW_CHECKSUM_COLUMNS.items()}
@@ -106,17 +117,6 @@ class LxmfAttempt(NamedTuple):
     message_id: bytes
     token_mode: int | None  # None on a link, whose mode says nothing about single packets.
     remaining_part_count: int  # Parts of a long text that follow this one.
-
-
-class ConstraintError(StorageError):
-    """A row conflicts with the saved ones, so repeating the write cannot succeed."""
-
-
-class DamagedRowError(StorageError):
-    """A row fails its checksum, so nothing may be shown, sent or proven from it."""
-
-    def __init__(self, row_id: int | str) -> None:
-        super().__init__(f"message database failed: {row_id=} is damaged{_DAMAGE_HINT}")
 
 
 class MessageStore:
@@ -302,7 +302,18 @@ class MessageStore:
         values |= _encode_row_content(values.pop("content"))
         values |= {"recipient": recipient, "expires_at_s": expires_at_s}
         values |= {"is_emergency": is_emergency, "idempotency_key": idempotency_key}
-        return _parse_outbox_row(self._write_row("INSERT INTO outbox", values)[0])
+        return self._merge_records(_parse_outbox_row(self._write_row("INSERT INTO outbox", values)[0]))
+
+    def merge_saved_records(self) -> None:
+        """Merge the versioned records of every intact message, after a migration or a recovery."""
+        for table, select_messages in ("inbox", self.select_inbox), ("outbox", self.select_outbox):
+            is_intact = f"NOT {HAS_MESSAGE_MISMATCH_SQL} AND NOT {format_row_mismatch_sql(table)}"
+            for message in select_messages(f"WHERE notice_kind IN ('team', 'payload') AND {is_intact}"):
+                merge_message(self, message)
+
+    def _merge_records(self, message: _Message) -> _Message:
+        merge_message(self, message)
+        return message
 
     def copy_outbox_message(
         self, message: OutboxMessage, copies: Sequence[tuple[bytes, bytes, bool]]
@@ -320,7 +331,7 @@ class MessageStore:
                     message, row_id=row_id, message_id=message_id, recipient=recipient, is_shared=is_shared
                 )
             )
-        return messages
+        return list(map(self._merge_records, messages))
 
     def mark_failed(self, message_id: bytes) -> OutboxMessage:
         """End the pending message `message_id` as failed.
@@ -337,7 +348,7 @@ class MessageStore:
         # RETURNING would give the `row_checksum` from before its trigger.
         self.execute_statement(f"UPDATE outbox SET {assignments} WHERE message_id = ?", *values, message_id)
         if (message := self.get_outbox_message(message_id)) is None:
-            raise StorageError(f"message database failed: it lacks message {message_id.hex()}{_DAMAGE_HINT}")
+            raise StorageError(f"message database failed: it lacks message {message_id.hex()}{DAMAGE_HINT}")
         return message
 
     def set_status(self, message_id: bytes, status: MessageStatus) -> None:
@@ -346,7 +357,7 @@ class MessageStore:
 
     def save_proof(self, message_id: bytes, proof: StoredProof, proven_at_s: float) -> OutboxMessage:
         """Store `proof`. A pending message becomes delivered or received; a failed one stays failed."""
-        return self._update_outbox_row(
+        message = self._update_outbox_row(
             message_id,
             "signature = ?, signed_bytes = ?, public_key = ?, signer = ?, scheme = ?,"
             " cosigned = ?, proven_at_s = ?,"
@@ -356,12 +367,13 @@ class MessageStore:
             b"".join(_STATEMENT.pack(*statement) for statement in proof.cosigned),
             proven_at_s,
         )
+        return self._merge_records(message)
 
     def add_inbox_message(self, message: InboxMessage, **order_columns: Any) -> InboxMessage:
         """Save the new `message` and return it with its assigned `row_id`."""
         values = {name: getattr(message, name) for name in _INBOX_COLUMNS}
         values |= _encode_row_content(message.content) | order_columns
-        return _parse_inbox_row(self._write_row("INSERT INTO inbox", values)[0])
+        return self._merge_records(_parse_inbox_row(self._write_row("INSERT INTO inbox", values)[0]))
 
     def update_inbox_message(
         self, row_id: int, content: Content | None = None, **columns: Any
@@ -519,7 +531,7 @@ class MessageStore:
             self.failure_count += 1
             if getattr(error, "sqlite_errorcode", 0) & 0xFF == sqlite3.SQLITE_IOERR:
                 self._overwrite_failed_commit()
-            error_hint = _DAMAGE_HINT if is_corruption(error) else ""
+            error_hint = DAMAGE_HINT if is_corruption(error) else ""
             raise StorageError(f"message database failed: {error}{error_hint}") from error
 
     def _replace_cursor(self) -> None:
@@ -579,6 +591,9 @@ def _get_upper_bound(hash_prefix: bytes) -> bytes:
 
 def _encode_row_content(content: Content) -> dict[str, Any]:
     values = _encode_content(content)
+    if payload := get_payload(content):
+        values |= {"payload_type": payload.payload_type}
+        values |= {"payload": payload.data + compute_payload_checksum(payload.payload_type, payload.data)}
     text = values.get("text", "").encode()
     return values | {"checksum": compute_message_checksum(text, *map(values.get, LOCATION_COLUMNS))}
 
@@ -594,6 +609,9 @@ def _encode_content(content: Content) -> dict[str, Any]:
             "text": content.text,
             "is_point": True,
         }
+    if isinstance(content, TypedPayload):  # The id lets the index find a resend.
+        notice_id = compute_payload_checksum(content.payload_type, content.data)
+        return {"notice_kind": "payload", "notice_id": notice_id}
     if isinstance(content, Answer):  # Without a text it stays out of conversations, like a position report.
         return {
             "notice_kind": "answer",
@@ -610,6 +628,9 @@ def parse_content(row: sqlite3.Row | dict[str, Any]) -> Content:
     text: str = row["text"]
     if row["notice_kind"] is None:
         return location or text
+    data = (row["payload"] or b"")[:-PAYLOAD_CHECKSUM_BYTES]
+    if row["notice_kind"] == "payload":
+        return TypedPayload(row["payload_type"], data)
     if row["notice_kind"] == "answer":
         return Answer(row["notice_id"], row["arrival_delay_s"])
     if location and row["is_point"]:
@@ -622,12 +643,15 @@ def parse_content(row: sqlite3.Row | dict[str, Any]) -> Content:
         row["fix_age_s"],
         row["team"],
         row["members"],
+        data,
     )
 
 
 def _parse_message_row(table: str, row: sqlite3.Row, *extra_columns: str) -> dict[str, Any]:
     checksum = row["row_checksum"]
     if checksum is not None and checksum != compute_row_checksum(*_ROW_VALUE_GETTERS[table](row)):
+        raise DamagedRowError(row["row_id"])
+    if has_payload_mismatch(row["payload_type"], row["payload"]):
         raise DamagedRowError(row["row_id"])
     names = "row_id", "message_id", "created_at_s", "clock_offset_s", *extra_columns
     fields = {name: row[name] for name in names} | {"content": parse_content(verify_row(row))}

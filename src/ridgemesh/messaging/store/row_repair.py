@@ -5,6 +5,7 @@ import struct
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import closing, suppress
 from functools import cache
+from itertools import chain
 from typing import Any, NamedTuple
 from zlib import crc32
 
@@ -16,6 +17,7 @@ from ridgemesh.messaging.store.checksums import (
     ROW_CHECKSUM_COLUMNS,
     compute_message_checksum,
     compute_row_checksum,
+    has_payload_mismatch,
 )
 from ridgemesh.messaging.store.damage import list_tables
 from ridgemesh.messaging.store.database import SCHEMA_VERSION, open_database, upgrade_schema
@@ -126,6 +128,7 @@ def generate_rows(pages: PageReader, table: str) -> Iterator[Row]:
             # An altered record is never sent, and a position report is soon superseded.
             names = (name for name in ROW_CHECKSUM_COLUMNS[table] if name != "plaintext")
             _correct_bit(row, "row_checksum", names, compute_checksum)
+            _correct_payload_bit(row)
             if row["text"] is not None or row["is_point"] or row["is_emergency"]:
                 # A notice is repeated and recognized by its stored text.
                 content_names = [*LOCATION_COLUMNS, *["text"] * bool(row["notice_kind"])]
@@ -151,7 +154,8 @@ def has_altered_details(table: str, row: Row) -> bool:
 
 
 def has_altered_content(row: Row) -> bool:
-    return row.get("checksum") is not None and row["checksum"] != _compute_content_checksum(row)
+    is_altered = row.get("checksum") is not None and row["checksum"] != _compute_content_checksum(row)
+    return is_altered or has_payload_mismatch(row.get("payload_type"), row.get("payload"))
 
 
 def mark_content(row: Row, prefix: str = DAMAGED_TEXT_PREFIX) -> Row:
@@ -226,6 +230,18 @@ def _correct_bit(
             if compute_checksum(row | {name: value}) == expected:
                 row[name] = value
                 return
+
+
+def _correct_payload_bit(row: Row) -> None:
+    """A payload ends with its own checksum."""
+    payload_type, payload = row["payload_type"], row["payload"]
+    candidates = chain(
+        [(payload_type, payload)],
+        ((value, payload) for value in _generate_neighbors(payload_type)),
+        ((payload_type, value) for value in _generate_neighbors(payload)),
+    )
+    intact = (pair for pair in candidates if not has_payload_mismatch(*pair))
+    row["payload_type"], row["payload"] = next(intact, (payload_type, payload))
 
 
 def _locate_flipped_bits(

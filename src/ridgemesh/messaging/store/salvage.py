@@ -164,6 +164,7 @@ class Salvager:
                 self._copy_dismissals(source)
                 self._record_lost_messages(source, self._saved_at_s - steady_s)
             self._merge_read_marks(sources)
+            store.merge_saved_records()
             store.execute_statement(ASSIGN_LAST_FIX_KEY)
             for statement in *_SUMMARIZE_TIMES, *MERGE_SOS_COPIES:
                 store.execute_statement(statement)
@@ -274,7 +275,7 @@ class Salvager:
         if table == "inbox":  # A better copy of a notice takes over its row, with another id.
             names += ["row_id", "sender", "notice_kind", "notice_id", "author", "created_at_s"]
             condition += " OR (row_id, sender, notice_kind, notice_id) = (?, ?, ?, ?) AND author IS ?"
-            condition += " AND notice_kind NOT IN ('answer', 'team')"  # No copy of these is better.
+            condition += " AND notice_kind NOT IN ('answer', 'team', 'payload')"
             condition += " AND (created_at_s = ? OR notice_kind = 'sos')"
         query = f"SELECT {', '.join(row)} FROM {table} WHERE {condition}"
         return next(map(dict, self._store.execute_statement(query, *map(row.get, names))), None)

@@ -503,4 +503,17 @@ MIGRATIONS = (
             SELECT NEW.row_id, NEW.notice_kind, NEW.notice_id WHERE NEW.notice_kind IS NOT NULL;
     END;
     """,
+    # Typed payloads and versioned records. `upgrade_schema` then merges the saved notices into the records.
+    f"""
+    ALTER TABLE inbox ADD payload_type INTEGER;
+    ALTER TABLE inbox ADD payload BLOB;
+    ALTER TABLE outbox ADD payload_type INTEGER;
+    ALTER TABLE outbox ADD payload BLOB;
+    CREATE TABLE records (
+        kind INTEGER NOT NULL, holder BLOB NOT NULL, key BLOB NOT NULL, body BLOB NOT NULL,
+        row_checksum INTEGER
+    );
+    CREATE INDEX records_by_key ON records (kind, holder, key);
+    {_format_checksum_triggers("records", "rowid")}
+    """,
 )

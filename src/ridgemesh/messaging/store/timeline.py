@@ -16,7 +16,10 @@ _CONTENT = (
     " text, lat, lon, altitude_m, accuracy_m, team, members, arrival_delay_s, NOT is_shared AS is_private,"
     " row_id"
 )
-_FILTER = f"(is_shared OR :has_private) AND (:has_positions OR NOT ({IS_POSITION_REPORT}))"
+_FILTER = (
+    f"(is_shared OR :has_private) AND (:has_positions OR NOT ({IS_POSITION_REPORT}))"
+    " AND notice_kind IS NOT 'payload'"
+)
 # The rows of one event: a notice's copies and resends, by any coordinator. Each answer is its own event.
 # A change of a team's members is one event, although it has several notices.
 _EVENT = """

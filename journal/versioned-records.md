@@ -1,0 +1,3 @@
+# Versioned records
+
+In progress: teams are the first kind.
