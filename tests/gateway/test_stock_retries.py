@@ -7,7 +7,6 @@ from support.gateway_rig import create_attached_rig
 from support.mentions import open_link, request_path, send_data
 
 from ridgemesh.backbone.announce import create_announce
-from ridgemesh.backbone.member_channel import MessageType
 from ridgemesh.backbone.packet import BackbonePacket, PacketType
 from ridgemesh.core import payloads
 from ridgemesh.core.arena import Arena
@@ -174,14 +173,6 @@ def test_path_owner_knows_the_kind_of_a_contact_through_another_gateway(has_ratc
     contact_outsider(rig, rig.gateways[1], handheld, has_ratchet)
     rig.advance_time(2)
     assert bool(count_retry_drops(rig, owner, handheld)) == has_ratchet
-
-
-def test_contact_that_release_0_5_0_reports_is_no_stock_contact():
-    rig, owner, handheld, _ = create_contact(has_ratchet=True, gateway_count=2)
-    peer, content = rig.gateways[1], handheld.to_bytes(2) + bytes(2)
-    peer.boundary.channel.send_message(owner.short_address, MessageType.OUTSIDER_CONTACT, content, peer.now_s)
-    rig.advance_time(2)
-    assert count_retry_drops(rig, owner, handheld) == 0
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="any packet may be the other contact's reply")

@@ -10,7 +10,7 @@ pytestmark = pytest.mark.slow
 
 
 @pytest.mark.parametrize(("commit", "recipient"), [("8c54041", "day"), ("8669a8f", "command")])
-def test_pending_messages_and_open_alerts_survive_with_and_without_the_roster_step(
+def test_pending_messages_and_open_alerts_survive_and_a_new_sos_needs_no_roster_step(
     tmp_path, commit, recipient
 ):
     with ExitStack() as resources:
@@ -34,9 +34,15 @@ def test_pending_messages_and_open_alerts_survive_with_and_without_the_roster_st
         online, empty = ("night", "day") if is_order_shared else ("day", "night")
         district.erase_disk(empty)
         district.start_nodes("north", "alpha1", "alpha2", "bravo1", online)
-        district.wait_for_status("alpha1", report, "delivered", timeout_s=240)
         district.wait_for_status(online, order, "delivered", timeout_s=240)
         assert "ridgemesh district upgrade" in district.run_command("sos", "send", "new", node="bravo1")
+        wait_until(lambda: "new" in district.list_texts(online), timeout_s=180)
+
+        district.run_command("district", "upgrade", district.directory)
+        district.run_command("publish", district.directory / "district.update", node=online)
+        for name in online, "alpha1", "alpha2":
+            wait_until(lambda name=name: not district.get(name, "/status")["messages"]["warnings"], 240)
+        district.wait_for_status("alpha1", report, "delivered", timeout_s=240)
         wait_until(lambda: district.list_alert_states(online) == ["open"] * 3, timeout_s=180)
         assert sorted(district.list_texts(online)) == sorted(
             ["delivered before", "open", "pending report", "pending", "new"]
@@ -44,10 +50,6 @@ def test_pending_messages_and_open_alerts_survive_with_and_without_the_roster_st
         assert district.list_texts("alpha2").count("pending order") == 1
         assert "answered before" in district.run_command("conversations", "day", node="alpha1")
 
-        district.run_command("district", "upgrade", district.directory)
-        district.run_command("publish", district.directory / "district.update", node=online)
-        for name in online, "alpha1", "alpha2":
-            wait_until(lambda name=name: not district.get(name, "/status")["messages"]["warnings"], 240)
         district.kill_nodes(online)
         district.start_nodes(empty)
         district.send_text("alpha1", "command", "after the upgrade")

@@ -14,10 +14,8 @@ from ridgemesh.incident.sos import SosService
 from ridgemesh.messaging.delivery.records import (
     UNCHANGED_KEYS,
     EnvelopeHeader,
-    FragmentStatusRecord,
     split_envelope_header,
 )
-from ridgemesh.messaging.delivery.replies import create_record_packet
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, Location
 from ridgemesh.messaging.notices import resend_message
 from ridgemesh.messaging.store.conversations import list_conversation_messages
@@ -295,25 +293,11 @@ def test_text_that_waited_is_marked_although_a_fast_clock_hides_it(
     assert (record["is_delayed"], "DELAYED" in format_inbox_message(record)) == (is_delayed, is_delayed)
 
 
-def test_unrequested_order_headers_are_valid_in_release_0_2():
-    for order_keys in (), UNCHANGED_KEYS:
-        header = EnvelopeHeader(order_keys=order_keys)
-        assert header.encode() in (b"\xf0", b"\xf1\0\0")  # No field, and the author 0.
+@pytest.mark.parametrize(("order_keys", "size_bytes"), [((), 2), (UNCHANGED_KEYS, 1)])
+def test_unrequested_order_header_is_short_and_survives_beside_an_author(order_keys, size_bytes):
+    assert len(EnvelopeHeader(order_keys=order_keys).encode()) == size_bytes
+    for header in (EnvelopeHeader(author, order_keys=order_keys) for author in (0, 7)):
         assert split_envelope_header(header.encode() + b"record") == (header, b"record")
-
-
-def test_sender_that_takes_an_order_status_for_a_query_gets_its_proof(network, sender, recipient):
-    def answer_query(member, status, now_s):
-        reply = FragmentStatusRecord(status.id_prefix, status.round_number, 0)
-        sender.send_packet(create_record_packet(sender.messenger.context, member, reply, False), now_s)
-
-    sender.send_message(recipient, "Before")
-    network.advance_time(10)
-    lose_database(sender, -DAY_S)
-    sender.messenger._members.receive_order_status = answer_query
-    message = sender.send_message(recipient, "After")
-    network.advance_time(20)
-    assert sender.get_message_status(message) == "delivered"
 
 
 def test_failed_order_can_be_resent_at_its_recipient(network):

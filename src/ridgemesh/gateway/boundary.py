@@ -475,6 +475,5 @@ class Boundary:
         elif entry is not None and message_type == MessageType.PATH_TAKEN:
             self._paths.remove_reverse_path(handheld.address, entry, now_s)
         elif message_type == MessageType.OUTSIDER_CONTACT:
-            # Release 0.5.0 omits the second age, so its contacts count as non-stock.
-            ages_s = int.from_bytes(content[:2]), int.from_bytes(content[2:4] or content[:2])
+            ages_s = int.from_bytes(content[:2]), int.from_bytes(content[2:4])
             self._attachments.store_outsider_contact(handheld, entry, *ages_s, now_s)

@@ -229,7 +229,7 @@ class HandoverSender:
         records, keys = self._members.records, self._members.command_keys
         plaintext = encode_record(records.restore_record(message))
         canonical_message = encode_canonical_message(parse_message_record(plaintext))
-        key = keys.list_send_keys()[0]
+        key = keys.get_send_key()
         salt = message.command_salt or keys.find_salt(message, canonical_message) or key.salt
         sent_id = compute_message_id(key.replace_salt(salt), canonical_message)
         planner = AttemptPlanner(sent_id[:ID_PREFIX_BYTES], plaintext, False, self._round_number)
@@ -257,11 +257,13 @@ class HandoverSender:
             records = [encode_record(QueryRecord(exchange.expected_id[:ID_PREFIX_BYTES], self._round_number))]
         salt = exchange.salt if exchange.is_missing else b""  # A query can complete a reassembly.
         header = EnvelopeHeader(salt=salt, order_keys=UNCHANGED_KEYS).encode()
-        for key in self._members.command_keys.list_send_keys(self._round_number):
-            for record in records:
-                envelope = key.encrypt_envelope(header + record, Label.DELAYED)
-                packet = Packet(PacketKind.MESSAGE, context.short_address, COMMAND_ADDRESS, envelope)
-                context.offer_packet(packet, now_s)
+        for record in records:
+            envelope = self._members.command_keys.get_send_key().encrypt_envelope(
+                header + record, Label.DELAYED
+            )
+            context.offer_packet(
+                Packet(PacketKind.MESSAGE, context.short_address, COMMAND_ADDRESS, envelope), now_s
+            )
         # A new message may get a proof that does not count, so its query follows before the timeout.
         timeout_s = context.network.get_retry_timeout_s(COMMAND_ADDRESS) / (2 if exchange.is_send_due else 1)
         timeout_s = max(_INTERVAL_S, timeout_s) * 2 ** min(exchange.attempt_count // 2, _BACKOFF_EXPONENT_MAX)

@@ -108,6 +108,9 @@ class SosService:
     ) -> SosAlert:
         """Save an SOS for `recipients`, or for `command` if there are none."""
         recipients = list(dict.fromkeys(recipients)) or [COMMAND_RECIPIENT]
+        if COMMAND_RECIPIENT in recipients and self._messenger.is_command_key_missing:
+            coordinators = (member.address for member in self._context.list_other_coordinators())
+            recipients = list(dict.fromkeys([*recipients, *coordinators]))
         notice = Notice(
             NoticeKind.SOS,
             text=text,

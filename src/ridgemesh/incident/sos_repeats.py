@@ -151,7 +151,7 @@ class SosRepeater:
     def repeat_end(self, notice_id: bytes, recipient: bytes, now_s: float) -> None:
         """Send `recipient` one unproven copy of the end of this node's SOS, if that has ended."""
         if end := self._find_end(notice_id):
-            for packet in self._members.create_repetition(recipient, self._create_end_record(end), 0):
+            for packet in self._members.create_repetition(recipient, self._create_end_record(end)):
                 self._context.offer_packet(packet, now_s)
 
     def has_open_alert(self) -> bool:
@@ -225,7 +225,7 @@ class SosRepeater:
             return
         self._hold_down_end_s = self._route_changed_at_s + _EXPEDITED_HOLD_DOWN_S
         record = self._create_record(copies[0])
-        for packet in self._members.create_repetition(COMMAND_RECIPIENT, record, alert.repeat_count):
+        for packet in self._members.create_repetition(COMMAND_RECIPIENT, record):
             context.network.cancel_packet(packet)  # A routine copy may still be queued.
             context.offer_packet(packet._replace(is_emergency=True), now_s)
         if alert.expedited_count:
@@ -249,7 +249,7 @@ class SosRepeater:
         turn_count = max(1, math.ceil(len(recipients) / _RECIPIENT_COUNT_MAX))
         for recipient in recipients[alert.repeat_count % turn_count :: turn_count]:
             record = self._create_record(copies[0])
-            packets = self._members.create_repetition(recipient, record, alert.repeat_count)
+            packets = self._members.create_repetition(recipient, record)
             alert.queued_packets += [packet for packet in packets if context.offer_packet(packet, now_s)]
         alert.repeat_count += 1
         delay_s = _QUEUE_TIMEOUT_S if alert.queued_packets else self._draw_delay_s(OPEN_INTERVAL_S)
@@ -257,8 +257,7 @@ class SosRepeater:
 
     def _has_backup(self, copies: list[OutboxMessage]) -> bool:
         """Return whether a coordinator has given the SOS to the gateways, which keep it for the next one."""
-        is_proven = any(copy.recipient == COMMAND_RECIPIENT and copy.signature for copy in copies)
-        return is_proven and not self._members.command_keys.is_key_missing
+        return any(copy.recipient == COMMAND_RECIPIENT and copy.signature for copy in copies)
 
     def _draw_interval_s(self, alert: _Alert, copies: list[OutboxMessage]) -> float:
         age_s = self._context.clock.measure_age_s(copies[0].created_at_s, copies[0].clock_offset_s)

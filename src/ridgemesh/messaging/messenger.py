@@ -307,8 +307,12 @@ class Messenger:
             self._checkpoint_timer_s = now_s + CHECKPOINT_INTERVAL_S
         self._handle_delivery_timers(now_s)
 
+    @property
+    def is_command_key_missing(self) -> bool:
+        return self._members.command_keys.is_key_missing
+
     def list_warnings(self) -> list[str]:
-        return [MISSING_KEY_WARNING] if self._members.command_keys.is_key_missing else []
+        return [MISSING_KEY_WARNING] if self.is_command_key_missing else []
 
     def get_status(self, now_s: float) -> dict[str, Any]:
         return self._outbox.get_status(now_s) | {
@@ -375,8 +379,9 @@ class Messenger:
         return original is not None and original.is_shared and recipient == self.context.identity.address
 
     def _can_await_coordinator(self, recipient: bytes, notice: Notice) -> bool:
-        """While the roster has no coordinator, a handheld's SOS to `command` still alerts those nearby."""
-        is_alert = notice.kind is NoticeKind.SOS and self.context.profile.is_radio
+        """An SOS that cannot reach `command` yet still alerts those nearby, and its named recipients."""
+        can_alert = self.context.profile.is_radio or bool(self.context.list_other_coordinators())
+        is_alert = notice.kind is NoticeKind.SOS and can_alert
         return recipient == COMMAND_RECIPIENT and (is_alert or notice.kind is NoticeKind.SOS_CANCEL)
 
     def _create_record(
@@ -464,6 +469,8 @@ class Messenger:
                 raise InputError(
                     "the roster has no other coordinator to answer for command; name a recipient"
                 )
+            if self.is_command_key_missing:
+                raise InputError(MISSING_KEY_WARNING)
             return False
         member = self.context.find_member(recipient)
         if member and member.role not in MEMBER_ENDPOINT_ROLES:

@@ -128,35 +128,29 @@ def test_coordinator_that_is_revoked_after_a_merge_reads_nothing_later(network, 
     assert stolen.list_event_contents("shown") == ["before"]
 
 
-@pytest.mark.slow
-@pytest.mark.parametrize("content", [LOCATION, "Glove found", LONG_TEXT], ids=["position", "text", "long"])
-def test_roster_without_a_command_key_warns_and_still_reaches_each_shift(content):
+def test_roster_without_a_command_key_names_the_upgrade_and_loses_no_sos():
     with omit_command_key():
         network = create_network()
     sender, other, *coordinators = network.endpoints
     for endpoint in sender, coordinators[0]:
         (warning,) = endpoint.messenger.get_status(0)["warnings"]
         assert "ridgemesh district upgrade" in warning
-    for coordinator in coordinators[19], coordinators[3]:
-        set_online(coordinators, [coordinator])
-        assert send_to_command(sender, content, 900).signer == coordinator.identity.address
-        pop_radio_sizes(network)
-        assert send_to_command(sender, LOCATION).status == "delivered"
-        assert len(pop_radio_sizes(network)) == 2
+        with pytest.raises(InputError, match="ridgemesh district upgrade"):
+            send_to_command(endpoint, "Glove found")
     set_online(coordinators, coordinators[17:18])
-    SosService(sender.messenger).send_alert(None, network.now_s)
+    copies = SosService(sender.messenger).send_alert(None, network.now_s).deliveries
     network.advance_time(180)
     assert [alert.state for alert in SosService(coordinators[17].messenger).list_alerts()] == ["open"]
+    (message,) = (copy for copy in copies if copy.recipient == COMMAND_RECIPIENT)
+    assert sender.get_message_status(message) == "pending"
 
-    sender.has_route = False
-    message = send_to_command(sender, "pending at the upgrade")
     sign_command_key(network.roster, network._authority)
     sender.restart_messenger()
-    sender.has_route = True
     network.advance_time(30)
     assert (
         sender.get_message_status(message) == "delivered" and not sender.messenger.get_status(0)["warnings"]
     )
+    assert [message.is_to_command for message in coordinators[17].store.list_inbox()] == [True]
     for _, packet in list(network.transmissions):
         other.receive_packet(packet._replace(destination=COMMAND_ADDRESS), network.now_s)
     assert not other.events

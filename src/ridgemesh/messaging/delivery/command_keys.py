@@ -1,7 +1,6 @@
 """The keys of messages to and from `command`. journal/command.md has the alternatives.
 
-A message to `command` is a pairwise envelope for the roster's command key. While the roster of an earlier
-release has none, it is encrypted for one coordinator after another instead.
+A message to `command` is a pairwise envelope for the roster's command key.
 
 A message from `command` is encrypted by whichever coordinator transmits it, and its id is salted by the
 pairwise key of its author. It therefore stays readable while a new command key spreads.
@@ -23,12 +22,12 @@ from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, OutboxMessage
 
 MISSING_KEY_WARNING = (
-    "The roster has no key for command, so an SOS can take minutes to find the coordinator on duty. "
+    "The roster has no key for command, so messages to command cannot be sent, "
+    "and an SOS goes to each coordinator by name. "
     "Run `ridgemesh district upgrade` on the authority's computer, and publish the result."
 )
 
 _KEY_CACHE_SIZE = 2048
-_SEARCH_KEY_COUNT = 3  # The further coordinators for which one attempt is encrypted.
 
 
 class CommandKeys:
@@ -44,25 +43,11 @@ class CommandKeys:
         roster = self._context.roster
         return bool(roster and not roster.get_command_key() and roster.list_short_addresses(Role.COORDINATOR))
 
-    def list_send_keys(self, search_index: int | None = None) -> list[MessageKey]:
-        """Return the keys for one attempt to reach `command`.
-
-        Without a command key, the first is that of the coordinator that answered last. Each `search_index`
-        adds those of the next few others.
-        """
+    def get_send_key(self) -> MessageKey:
+        """Without a command key, the result only salts an id, and each later attempt states that salt."""
         assert self._context.roster is not None
-        if record := self._context.roster.get_command_key():
-            return [self._get_send_key(record.public_key)]
-        coordinators = self._context.list_other_coordinators()
-        if not coordinators:  # The key then only salts an id, and each later attempt states that salt.
-            return [self._get_legacy_key(0)]
-        coordinators.sort(key=lambda member: -self._context.store.get_contact_time_s(member.address))
-        others = [] if search_index is None else coordinators[1:]
-        start = (search_index or 0) * _SEARCH_KEY_COUNT
-        selected = dict.fromkeys(
-            others[(start + i) % len(others)] for i in range(_SEARCH_KEY_COUNT) if others
-        )
-        return [self._get_send_key(member.public_key) for member in (*coordinators[:1], *selected)]
+        record = self._context.roster.get_command_key()
+        return self._derive_send_key(record.public_key) if record else self._get_legacy_key(0)
 
     def find_salt(self, message: OutboxMessage, canonical_message: bytes) -> bytes | None:
         """Return the salt of the id of `message`, which is for `command` and may predate its current key."""
@@ -85,24 +70,25 @@ class CommandKeys:
         """Return the key with which `coordinator` transmits a message from `command` to this node."""
         return self._get_key(self._own_key, coordinator.public_key, COMMAND_RECIPIENT, self._own_address)
 
-    def _get_send_key(self, public_key: bytes) -> MessageKey:
+    def _derive_send_key(self, public_key: bytes) -> MessageKey:
         return self._get_key(self._own_key, public_key, self._own_address, COMMAND_RECIPIENT)
 
     def _generate_used_keys(self, legacy_generation: int) -> Iterator[MessageKey]:
         roster = self._context.roster
         assert roster is not None
-        yield from (self._get_send_key(record.public_key) for record in reversed(roster.list_command_keys()))
-        yield from (self._get_send_key(m.public_key) for m in roster if m.role is Role.COORDINATOR)
+        yield from (
+            self._derive_send_key(record.public_key) for record in reversed(roster.list_command_keys())
+        )
+        yield from (self._derive_send_key(m.public_key) for m in roster if m.role is Role.COORDINATOR)
         yield self._get_legacy_key(legacy_generation)
 
     def _unwrap_private_keys(self, roster_fingerprint: bytes) -> list[X25519PrivateKey]:
         """`roster_fingerprint` is the key of the result cache."""
         context, roster = self._context, self._context.roster
         assert roster is not None
-        keys = unwrap_command_keys(
+        return unwrap_command_keys(
             context.identity, context.short_address, roster.authority_public_key, roster.list_command_keys()
         )
-        return [*keys, self._own_key]
 
     def _derive_legacy_key(self, generation: int) -> MessageKey:
         """Return the key that salted the ids of messages to `command` in a database of schema 3."""

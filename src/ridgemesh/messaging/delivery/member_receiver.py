@@ -102,7 +102,7 @@ class MemberReceiver:
             raise MalformedPacketError(f"source {packet.source} is not a handheld or coordinator")
         if reception := self._decrypt_packet(packet, sender):
             return ReceiveResult(sender, reception.record, self._receive_record(reception, now_s))
-        return ReceiveResult(sender, None, self._create_rejection(packet, sender, now_s))
+        return ReceiveResult(sender, None, self._create_rejection(sender, now_s))
 
     def _generate_receive_keys(
         self, sender: Member, is_to_command: bool
@@ -123,10 +123,9 @@ class MemberReceiver:
                 return self._parse_envelope(packet, sender, key, is_from_command, *result)
         return None
 
-    def _create_rejection(self, packet: Packet, sender: Member, now_s: float) -> Packet | None:
-        """Return the request to send whole records, if one is due for the unauthenticated `packet`."""
-        is_for_other_coordinator = packet.destination == COMMAND_ADDRESS and self._command_keys.is_key_missing
-        if is_for_other_coordinator or not self._abbreviator.acquire_rejection(sender.address, now_s):
+    def _create_rejection(self, sender: Member, now_s: float) -> Packet | None:
+        """Return the request to send whole records, if one is due for an unauthenticated envelope."""
+        if not self._abbreviator.acquire_rejection(sender.address, now_s):
             return None
         return create_record_packet(self._context, sender, REJECTION, False)
 
@@ -186,17 +185,10 @@ class MemberReceiver:
                 if any(author == queried for _, queried in self._deferred_receptions.values()):
                     self._key_ages.record_author_time(author, min(record.received_mask, CREATED_AT_S_MAX))
                     self.timer_s = now_s
-            case FragmentStatusRecord():  # Release 0.2.0 answers an order status in this way.
-                is_coordinator = reception.sender.role is Role.COORDINATOR
-                if saved_id := self._find_saved_id(reception, record.id_prefix, is_coordinator):
-                    is_emergency = reception.packet.is_emergency
-                    return self._create_proof_packet(
-                        reception, saved_id, False, record.round_number, is_emergency
-                    )
         return None
 
-    def _find_saved_id(self, reception: _Reception, id_prefix: bytes, is_from_command: bool) -> bytes | None:
-        store = self._context.store
+    def _find_saved_id(self, reception: _Reception, id_prefix: bytes) -> bytes | None:
+        store, is_from_command = self._context.store, reception.is_from_command
         message_id = store.find_inbox_id(reception.author.address, id_prefix)
         return message_id or (store.find_inbox_id(COMMAND_RECIPIENT, id_prefix) if is_from_command else None)
 
@@ -205,7 +197,7 @@ class MemberReceiver:
     ) -> Packet | None:
         packet, sender, is_new = reception.packet, reception.sender, False
         requests_reply = isinstance(record, QueryRecord) or record.requests_status
-        message_id = self._find_saved_id(reception, record.id_prefix, reception.is_from_command)
+        message_id = self._find_saved_id(reception, record.id_prefix)
         if message_id is None:
             if isinstance(record, FragmentRecord):
                 self._reassemblies.add_fragment(sender.short_address, record)

@@ -77,11 +77,6 @@ class MemberTransfer:
         self.unanswered_count += 1
         return packets
 
-    def encode_header(self, header: EnvelopeHeader) -> bytes:
-        """Omit an optional order field beside another field, because release 0.2.0 cannot read that."""
-        is_optional = not (self.is_order_requested or any(header.order_keys or ()))
-        return (header._replace(order_keys=None) if is_optional and any(header[:2]) else header).encode()
-
 
 class MemberSender:
     def __init__(self, context: MessagingContext, outbox: Outbox) -> None:
@@ -105,7 +100,7 @@ class MemberSender:
         self, recipients: Sequence[bytes], record: MessageRecord
     ) -> tuple[MessageRecord, list[bytes]]:
         """Return `record`, with a later sequence if an id is in the outbox, and each recipient's id."""
-        keys = [self._list_send_keys(recipient)[0] for recipient in recipients]
+        keys = [self._get_send_key(recipient) for recipient in recipients]
         for sequence in range(record.sequence, record.sequence + SEQUENCE_COUNT):
             record = record._replace(sequence=sequence % SEQUENCE_COUNT)
             canonical_message = encode_canonical_message(record)
@@ -130,17 +125,13 @@ class MemberSender:
             order_key=None if is_position_report(record) else record.get_order_key(),
             fix_order_key=record.get_fix_order_key(),
             key_generation=0,
-            command_salt=self.command_keys.list_send_keys()[0].salt
-            if COMMAND_RECIPIENT in recipients
-            else None,
+            command_salt=self.command_keys.get_send_key().salt if COMMAND_RECIPIENT in recipients else None,
         )
 
     def create_transfer(self, message: OutboxMessage, plaintext: bytes) -> MemberTransfer:
         message_id = message.message_id
         if message.key_generation is None and self.find_destination(message.recipient):
-            subject = get_proof_subject(
-                self._list_send_keys(message.recipient)[0], message_id, Label.UNSALTED
-            )
+            subject = get_proof_subject(self._get_send_key(message.recipient), message_id, Label.UNSALTED)
             self._proofs.add_unsalted_message(message_id, subject)
         salt = None
         if message.recipient == COMMAND_RECIPIENT and plaintext:
@@ -159,7 +150,7 @@ class MemberSender:
         is_id_logged = salt is None and self._context.incident_log  # Peers accept no proof of another id.
         if message.author or message.key_generation is None or is_id_logged:
             return salt, message.message_id
-        key = self.command_keys.list_send_keys()[0]
+        key = self.command_keys.get_send_key()
         key = key.replace_salt(salt or key.salt)
         if message.command_salt is None:
             with suppress(StorageError):
@@ -173,7 +164,8 @@ class MemberSender:
     def find_destination(self, recipient: bytes) -> int | None:
         """Return the short address of `recipient`, or None while it is unknown or revoked."""
         if recipient == COMMAND_RECIPIENT:
-            return COMMAND_ADDRESS if self._context.list_other_coordinators() else None
+            is_reachable = self._context.list_other_coordinators() and not self.command_keys.is_key_missing
+            return COMMAND_ADDRESS if is_reachable else None
         member = self._context.find_member(recipient)
         return member.short_address if member else None
 
@@ -189,31 +181,25 @@ class MemberSender:
         if message.key_generation is None:
             label = Label.UNSALTED
         self.aggregates.record_attempt(message)
-        # Without a command key, a coordinator cannot tell a wrong expansion from another's envelope.
-        is_rejectable = not (message.recipient == COMMAND_RECIPIENT and self.command_keys.is_key_missing)
-        envelopes = []
-        for key, header in self._list_attempt_keys(transfer, self._get_order_keys(transfer, label)):
-            can_abbreviate = label is Label.PROMPT and is_rejectable and not header
-            if can_abbreviate and (form := self._abbreviator.abbreviate_record(message, records[0], now_s)):
-                envelopes.append(key.encrypt_abbreviation(records[0], form))
-            else:
-                envelopes += [key.encrypt_envelope(header + record, label) for record in records]
+        key, header = self._get_attempt_key(transfer, self._get_order_keys(transfer, label))
+        can_abbreviate = label is Label.PROMPT and not header
+        if can_abbreviate and (form := self._abbreviator.abbreviate_record(message, records[0], now_s)):
+            envelopes = [key.encrypt_abbreviation(records[0], form)]
+        else:
+            envelopes = [key.encrypt_envelope(header + record, label) for record in records]
         source, destination = self._context.short_address, transfer.destination
         return [
             Packet(PacketKind.MESSAGE, source, destination, data, message.is_emergency) for data in envelopes
         ]
 
-    def create_repetition(self, recipient: bytes, record: MessageRecord, repeat_count: int) -> list[Packet]:
-        """Return routine packets with `record`, which `recipient` saves but does not prove."""
+    def create_repetition(self, recipient: bytes, record: MessageRecord) -> list[Packet]:
+        """Return a routine packet with `record`, which `recipient` saves but does not prove, or none."""
         destination = self.find_destination(recipient)
         if destination is None:
             return []
         plaintext = EnvelopeHeader(is_repetition=True).encode() + encode_record(record)
-        keys = self._list_send_keys(recipient, repeat_count)
-        envelopes = (key.encrypt_envelope(plaintext, Label.DELAYED) for key in keys)
-        return [
-            Packet(PacketKind.MESSAGE, self._context.short_address, destination, data) for data in envelopes
-        ]
+        envelope = self._get_send_key(recipient).encrypt_envelope(plaintext, Label.DELAYED)
+        return [Packet(PacketKind.MESSAGE, self._context.short_address, destination, envelope)]
 
     def accept_logged_message(self, message_id: bytes, author: bytes, plaintext: bytes) -> StoredProof:
         """Save and prove a message to this coordinator, which has taken over sending it."""
@@ -235,11 +221,10 @@ class MemberSender:
         else:
             self._proofs.receive_proof(packet, now_s)
 
-    def _list_send_keys(self, recipient: bytes, search_index: int | None = None) -> list[MessageKey]:
-        """Return the keys of `recipient`, of which the first salts the ids of new messages."""
+    def _get_send_key(self, recipient: bytes) -> MessageKey:
         if recipient == COMMAND_RECIPIENT:
-            return self.command_keys.list_send_keys(search_index)
-        return [self._context.get_pairwise_keys(recipient).send_key]
+            return self.command_keys.get_send_key()
+        return self._context.get_pairwise_keys(recipient).send_key
 
     def _get_order_keys(self, transfer: MemberTransfer, label: Label) -> tuple[int, ...] | None:
         """Return the `order_keys` of the next attempt's `EnvelopeHeader`."""
@@ -261,10 +246,10 @@ class MemberSender:
         is_overtaken = not fix_key and has_proven_key(store, "order_key", message, key)
         return UNCHANGED_KEYS if is_overtaken else None
 
-    def _list_attempt_keys(
+    def _get_attempt_key(
         self, transfer: MemberTransfer, order_keys: tuple[int, ...] | None
-    ) -> list[tuple[MessageKey, bytes]]:
-        """Return each key for the next attempt, with the encoded header that its envelopes need."""
+    ) -> tuple[MessageKey, bytes]:
+        """Return the key for the next attempt, with the encoded header that its envelopes need."""
         context, message, header = self._context, transfer.message, EnvelopeHeader(order_keys=order_keys)
         if message.is_shared and message.recipient != COMMAND_RECIPIENT:
             assert context.roster is not None
@@ -273,14 +258,10 @@ class MemberSender:
             if author.address != context.identity.address:
                 header = header._replace(author=author.short_address)
             recipient = context.roster.read_record(transfer.destination)
-            return [(self.command_keys.get_outbound_key(recipient), transfer.encode_header(header))]
-        search_index = transfer.unanswered_count - (not message.is_emergency)
-        keys = self._list_send_keys(message.recipient, search_index if search_index >= 0 else None)
-        salt_header = header._replace(salt=transfer.salt or b"")
-        return [
-            (key, transfer.encode_header(header if key.salt == transfer.salt else salt_header))
-            for key in keys
-        ]
+            return self.command_keys.get_outbound_key(recipient), header.encode()
+        key = self._get_send_key(message.recipient)
+        salt = b"" if key.salt == transfer.salt else transfer.salt or b""
+        return key, header._replace(salt=salt).encode()
 
     def receive_order_status(self, sender: Member, status: OrderStatusRecord, now_s: float) -> None:
         for transfer in self._find_transfers(sender, status.id_prefix):
@@ -314,8 +295,6 @@ class MemberSender:
         for transfer in self._find_transfers(sender, status.id_prefix):
             if transfer.planner.is_status_current(status):
                 transfer.unanswered_count = 0
-                if self.command_keys.is_key_missing:  # The next fragments are then for this coordinator.
-                    self._context.record_contact(sender.address, self._context.get_utc_s(), is_shared=True)
                 self._outbox.continue_transfer(
                     transfer.message.message_id, transfer.planner.apply_status(status), now_s
                 )

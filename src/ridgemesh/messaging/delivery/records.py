@@ -177,8 +177,8 @@ class EnvelopeHeader(NamedTuple):
     order_keys: tuple[int, ...] | None = None
 
     def encode(self) -> bytes:
-        if self in _COMPATIBLE_HEADERS:
-            return _COMPATIBLE_HEADERS[self]
+        if self == EnvelopeHeader(order_keys=UNCHANGED_KEYS):  # The most frequent one has no flags.
+            return bytes([_ENVELOPE_HEADER_CODE])
         fields = self.author, self.salt, self.is_repetition, self.order_keys is not None
         flags = sum(bool(value) << index for index, value in enumerate(fields))
         author = self.author.to_bytes(2) if self.author else b""
@@ -190,20 +190,12 @@ class EnvelopeHeader(NamedTuple):
         return bytes([_ENVELOPE_HEADER_CODE | flags]) + author + self.salt + keys if flags else b""
 
 
-# A sender uses these without a request. Release 0.2.0 reads them as no field, and as the author 0.
-_COMPATIBLE_HEADERS = {
-    EnvelopeHeader(order_keys=UNCHANGED_KEYS): bytes([_ENVELOPE_HEADER_CODE]),
-    EnvelopeHeader(order_keys=()): bytes([_ENVELOPE_HEADER_CODE | 1, 0, 0]),
-}
-
-
 def split_envelope_header(plaintext: bytes) -> tuple[EnvelopeHeader, bytes]:
     """Return the header and the encoded record, which is empty if the header is truncated or invalid."""
     if not plaintext or plaintext[0] < _ENVELOPE_HEADER_CODE:
         return EnvelopeHeader(), plaintext
-    for header, encoding in _COMPATIBLE_HEADERS.items():
-        if plaintext.startswith(encoding):
-            return header, plaintext[len(encoding) :]
+    if plaintext[0] == _ENVELOPE_HEADER_CODE:
+        return EnvelopeHeader(order_keys=UNCHANGED_KEYS), plaintext[1:]
     flags = plaintext[0]
     salt_start = 1 + 2 * (flags & 1)
     salt_end = salt_start + KEY_BYTES * (flags >> 1 & 1)
