@@ -513,7 +513,7 @@ MIGRATIONS = (
         kind INTEGER NOT NULL, holder BLOB NOT NULL, key BLOB NOT NULL, body BLOB NOT NULL,
         row_checksum INTEGER
     );
-    CREATE INDEX records_by_key ON records (kind, holder, key);
+    CREATE INDEX records_by_key ON records (kind, key, holder);
     {_format_checksum_triggers("records", "rowid")}
     """,
 )
