@@ -15,6 +15,7 @@ from ridgemesh.core.bounded import insert_bounded
 from ridgemesh.core.errors import StorageError
 from ridgemesh.core.payloads import COMMAND_ADDRESS
 from ridgemesh.core.radio_packet import Packet, PacketKind
+from ridgemesh.crypto.roster import Role
 from ridgemesh.gateway.log_store.datagrams import CONTENT_BYTES_MAX
 from ridgemesh.gateway.peers.dispatch import PendingDelivery
 from ridgemesh.gateway.peers.messages import (
@@ -26,13 +27,15 @@ from ridgemesh.gateway.peers.messages import (
     parse_attachment_batch,
     parse_result,
 )
+from ridgemesh.incident.log_entries import compute_message_key
 from ridgemesh.incident.messenger import IncidentMessenger
 from ridgemesh.incident.streams.replica import StreamReplica
-from ridgemesh.messaging.model import is_position_report
+from ridgemesh.messaging.model import Marker, Notice, is_position_report
 from ridgemesh.node.member_transport import COMMAND_REPLY_DELAY_MAX_S, DELIVERY_ID_COUNT_MAX, MemberTransport
 
 _GROUP_SIZE_MAX = 256
 _QUEUED_COUNT_MAX = 4096  # Further envelopes get no result, so their gateways turn to another owner.
+_PROOF_LIFETIME_S = 60.0  # Its sender then retries anyway.
 _PROOF_COUNT_MAX = 2  # Of one message. A sender that asks again may not accept this coordinator's signature.
 
 
@@ -43,6 +46,15 @@ class _Request:
     replies: list[Packet] = field(default_factory=list)
     keys: list[bytes] = field(default_factory=list)  # Of the log entry that a proof among `replies` confirms.
     is_rejected: bool = False
+
+
+@dataclass(slots=True)
+class _Proof:
+    delivery: PendingDelivery
+    key: bytes
+    sequence: int  # Of the entry with `key` in the own stream.
+    is_state: bool
+    deadline_s: float
 
 
 class CommandTransport(MemberTransport):
@@ -62,9 +74,8 @@ class CommandTransport(MemberTransport):
         self._request: _Request | None = None  # While the messenger handles it.
         self._commit_due_s = math.inf
         self._proof_counts: OrderedDict[bytes, int] = OrderedDict()  # By key.
-        # By delivery id: the proofs that carry a record, with its key and sequence number.
-        self._carriers: OrderedDict[int, tuple[PendingDelivery, bytes, int]] = OrderedDict()
-        self._waiting_proofs: list[tuple[PendingDelivery, bytes]] = []
+        self._carriers: OrderedDict[int, _Proof] = OrderedDict()  # Those with a record, by delivery id.
+        self._waiting_proofs: list[_Proof] = []
 
     @property
     def timer_s(self) -> float:
@@ -78,22 +89,11 @@ class CommandTransport(MemberTransport):
 
     def receive_message(self, message: Message, now_s: float) -> None:
         super().receive_message(message, now_s)
-        if (
-            message.message_type == MessageType.OBSERVATIONS
-            and parse_attachment_batch(message.content).has_come_online
-        ):
-            self._replica.reader.request_poll(message.sender.short_address, now_s)
-        if message.message_type != MessageType.DELIVERY_RESULT:
-            return
-        delivery_id, _, result, _ = parse_result(message.content)
-        if result in (Result.ACCEPTED, Result.UNSTORED) and (
-            carrier := self._carriers.pop(delivery_id, None)
-        ):
-            proof, key, sequence = carrier
-            with suppress(StorageError):
-                self._replica.writer.end_reservation(sequence, result == Result.ACCEPTED, now_s)
-            if result == Result.UNSTORED:
-                self._hold_proof(proof, key, sequence, now_s)
+        sender, message_type, content = message.sender.short_address, *message[1:]
+        if message_type == MessageType.OBSERVATIONS and parse_attachment_batch(content).has_come_online:
+            self._replica.reader.request_poll(sender, now_s)
+        elif message_type == MessageType.DELIVERY_RESULT:
+            self._receive_result(sender, parse_result(content), now_s)
 
     def handle_timer(self, now_s: float) -> None:
         if now_s >= self._commit_due_s:
@@ -104,20 +104,35 @@ class CommandTransport(MemberTransport):
         """A proof that no gateway has accepted still carries its record."""
 
     def release_replies(self, now_s: float) -> None:
-        waiting, self._waiting_proofs = self._waiting_proofs, []
-        for proof, key in waiting:
-            if self._replica.commits.is_any_pending([key]):
-                self._waiting_proofs.append((proof, key))
-            elif self._messenger.context.network.has_uplink:  # Otherwise the sender's retry waits anew.
-                proof.due_s, proof.attempt_count, proof.flags = now_s, 0, DeliveryFlag.ALTERNATIVE
-                self.dispatcher.schedule_delivery(proof)
+        """A silent gateway releases no proof: the silence may be an outage of this node's own uplink."""
+        waiting, self._waiting_proofs, writer = self._waiting_proofs, [], self._replica.writer
+        for proof in waiting:
+            if proof.sequence in writer.stored or (
+                writer.is_refused and not self._replica.commits.is_any_pending([proof.key])
+            ):
+                reply = PendingDelivery(
+                    now_s, proof.delivery.delivery_id, 0, DeliveryFlag.ALTERNATIVE, proof.delivery.packet
+                )
+                self.dispatcher.schedule_delivery(reply)
+            elif now_s < proof.deadline_s:
+                self._waiting_proofs.append(proof)
+
+    def _receive_result(self, gateway: int, result: DeliveryResult, now_s: float) -> None:
+        if (
+            result.result not in (Result.ACCEPTED, Result.UNSTORED)
+            or result.delivery_id not in self._carriers
+        ):
+            return
+        proof, is_stored = self._carriers.pop(result.delivery_id), result.result == Result.ACCEPTED
+        with suppress(StorageError):
+            self._replica.writer.end_reservation(gateway, proof.sequence, is_stored, proof.is_state, now_s)
+        if not is_stored:
+            self._hold_proof(proof, now_s)
 
     def _receive_delivery(self, sender: int, delivery: Delivery, now_s: float) -> None:
         packet, key = delivery.packet, (sender, delivery.delivery_id)
-        if (packet.kind, packet.destination) != (
-            PacketKind.MESSAGE,
-            COMMAND_ADDRESS,
-        ) or key in self._delivery_ids:
+        is_envelope = packet.kind is PacketKind.MESSAGE and packet.destination == COMMAND_ADDRESS
+        if not is_envelope or key in self._delivery_ids:
             super()._receive_delivery(sender, delivery, now_s)
         elif len(self._requests) < _QUEUED_COUNT_MAX:
             self._requests.setdefault(key, _Request(sender, delivery))
@@ -128,34 +143,38 @@ class CommandTransport(MemberTransport):
         keys = sorted(self._requests, key=lambda key: not self._requests[key].delivery.packet.is_emergency)
         requests = [self._requests.pop(key) for key in keys[:_GROUP_SIZE_MAX]]
         self._commit_due_s = now_s if self._requests else math.inf
-        store, log, events = self._messenger.store, self._log, self._messenger.context.events
-        failure_count, event_count, other_keys = store.failure_count, len(events), log.unreplicated_keys
-        is_committed: list[bool] = []
-        with suppress(StorageError), store.open_transaction():
-            store.call_after_commit(lambda: is_committed.append(True))
-            try:
-                for request in requests:
-                    self._handle_request(request, now_s)
-                    if store.failure_count != failure_count:  # SQLite may have ended the transaction.
-                        raise StorageError("a message of the group was not saved")
-            finally:
-                self._request, log.unreplicated_keys = None, other_keys
-            self._replica.number_receptions(
-                [key for request in requests for key in request.keys],
-                lambda: not all(is_position_report(event.message) for event in events[event_count:]),
-                now_s,
-            )
-        if is_committed and store.failure_count == failure_count:
+        messenger, log, other_keys = self._messenger, self._log, self._log.unreplicated_keys
+        store, events = messenger.store, messenger.context.events
+        failure_count, event_count = store.failure_count, len(events)
+        with messenger._count_errors():
+            with store.open_transaction():
+                try:
+                    for request in requests:
+                        self._handle_request(request, now_s)
+                        if store.failure_count != failure_count:  # SQLite may have ended the transaction.
+                            raise StorageError("a message of the group was not saved")
+                finally:
+                    self._request, log.unreplicated_keys = None, other_keys
+                self._replica.streams.number_rows(key for request in requests for key in request.keys)
+            messages = [event.message for event in events[event_count:]]
+            self._replica.publish_rows(not all(map(is_position_report, messages)), now_s)
+            state_keys = {
+                compute_message_key(message.message_id)
+                for message in messages
+                if message.is_emergency or isinstance(message.content, Notice | Marker)
+            }
             for request in requests:
-                self._answer_request(request, now_s)
+                self._answer_request(request, not state_keys.isdisjoint(request.keys), now_s)
 
     def _handle_request(self, request: _Request, now_s: float) -> None:
         rejected_count = self._messenger._rejected_count
         self._request, self._log.unreplicated_keys = request, request.keys
         self._receive_packet(request.delivery.packet, now_s)
         request.is_rejected = self._messenger._rejected_count != rejected_count
+        if self._channel.roster.get_role(request.gateway) is not Role.GATEWAY:
+            request.keys.clear()  # Its author is a coordinator, and has logged it.
 
-    def _answer_request(self, request: _Request, now_s: float) -> None:
+    def _answer_request(self, request: _Request, is_state: bool, now_s: float) -> None:
         gateway, delivery = request.gateway, request.delivery
         self.dispatcher.record_serving_gateway(delivery.packet.source, gateway)
         insert_bounded(self._delivery_ids, (gateway, delivery.delivery_id), None, DELIVERY_ID_COUNT_MAX)
@@ -163,7 +182,8 @@ class CommandTransport(MemberTransport):
         for key in request.keys:
             insert_bounded(self._proof_counts, key, self._proof_counts.get(key, 0) + 1, DELIVERY_ID_COUNT_MAX)
             is_doubtful |= self._proof_counts[key] > _PROOF_COUNT_MAX
-        is_sole_recipient = not delivery.flags & DeliveryFlag.SEARCH
+        is_from_gateway = self._channel.roster.get_role(gateway) is Role.GATEWAY
+        is_sole_recipient = is_from_gateway and not delivery.flags & DeliveryFlag.SEARCH
         result = Result.UNKNOWN if is_doubtful and is_sole_recipient else Result.ACCEPTED
         content = DeliveryResult(delivery.delivery_id, COMMAND_ADDRESS, result).encode()
         self._channel.send_message(gateway, MessageType.DELIVERY_RESULT, content, now_s)
@@ -172,27 +192,25 @@ class CommandTransport(MemberTransport):
             due_s = now_s + (self._random.uniform(0, COMMAND_REPLY_DELAY_MAX_S) if is_competing else 0)
             delivery_id = delivery.delivery_id ^ packet.kind  # A fragment status must not displace a proof.
             reply = PendingDelivery(due_s, delivery_id, 0, DeliveryFlag.ALTERNATIVE, packet)
-            if packet.kind is PacketKind.PROOF and request.keys:
-                with suppress(StorageError):
-                    self._send_proof(reply, request.keys[0], now_s)
+            is_proof = packet.kind is PacketKind.PROOF and request.keys
+            if is_proof and (sequence := self._replica.streams.get_own_sequence(request.keys[0])):
+                self._send_proof(
+                    _Proof(reply, request.keys[0], sequence, is_state, now_s + _PROOF_LIFETIME_S), now_s
+                )
             else:
                 self.dispatcher.schedule_delivery(reply)
 
-    def _send_proof(self, proof: PendingDelivery, key: bytes, now_s: float) -> None:
-        sequence = self._replica.streams.get_own_sequence(key)
-        if sequence is not None and sequence not in self._replica.writer.stored:
-            free_bytes = (
-                CONTENT_BYTES_MAX - RECORD_SIZE.size - len(Delivery(0, 0, 0, 0, proof.packet).encode())
-            )
-            record = self._replica.writer.reserve_record(sequence, free_bytes, now_s)
-            if record is None:
-                self._hold_proof(proof, key, sequence, now_s)
+    def _send_proof(self, proof: _Proof, now_s: float) -> None:
+        writer, delivery = self._replica.writer, proof.delivery
+        if proof.sequence not in writer.stored:
+            size_bytes = RECORD_SIZE.size + len(Delivery(0, 0, 0, 0, delivery.packet).encode())
+            delivery.record = writer.reserve_record(proof.sequence, CONTENT_BYTES_MAX - size_bytes, now_s)
+            if not delivery.record:
+                self._hold_proof(proof, now_s)
                 return
-            proof.record = record
-            insert_bounded(self._carriers, proof.delivery_id, (proof, key, sequence), DELIVERY_ID_COUNT_MAX)
-        self.dispatcher.schedule_delivery(proof)
+            insert_bounded(self._carriers, delivery.delivery_id, proof, DELIVERY_ID_COUNT_MAX)
+        self.dispatcher.schedule_delivery(delivery)
 
-    def _hold_proof(self, proof: PendingDelivery, key: bytes, sequence: int, now_s: float) -> None:
-        proof.record = b""
-        self._replica.commits.add_wait(key, sequence, now_s)
-        self._waiting_proofs.append((proof, key))
+    def _hold_proof(self, proof: _Proof, now_s: float) -> None:
+        self._replica.commits.add_wait(proof.key, proof.sequence, now_s)
+        self._waiting_proofs.append(proof)

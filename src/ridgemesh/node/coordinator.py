@@ -101,6 +101,7 @@ class CoordinatorNode(BackboneEndpointNode):
             partial(_send_log_message, self._send_log_datagram),
             partial(_send_log_message, self._send_queue.add_bulk_datagram),
             self._send_queue.is_backlogged,
+            self._is_uplink_registering,
             now_s,
         )
         self._transport = CommandTransport(self._channel, self._context.random, self.messenger, self.replica)
@@ -110,7 +111,7 @@ class CoordinatorNode(BackboneEndpointNode):
             self.messenger,
             self._send_incident_message,
             uplink.is_congested,
-            lambda: self._session.is_connected and not self._session.is_ready,
+            self._is_uplink_registering,
             now_s,
         )
         self._alert_backup = AlertBackup(self.messenger, self.replica, self._send_alert_copy, now_s)
@@ -257,6 +258,9 @@ class CoordinatorNode(BackboneEndpointNode):
         queried_at_s, timebase_id, mesh_time_s = MESH_TIME_ANSWER.unpack(content)
         if 0 <= now_s - queried_at_s <= _MESH_TIME_DELAY_MAX_S and 0 <= mesh_time_s < MESH_TIME_MAX_S:
             self.messenger.record_mesh_time(timebase_id, mesh_time_s, now_s)
+
+    def _is_uplink_registering(self) -> bool:
+        return self._session.is_connected and not self._session.is_ready
 
     def _list_gateways(self) -> list[int]:
         return self._channel.roster.list_short_addresses(Role.GATEWAY)

@@ -44,6 +44,8 @@ class CheckpointSlots:
         if offset == self._incoming_bytes and end <= label.size_bytes <= self.capacity_bytes:
             slot_offset = self._get_slot_offset(self._write_count + 1)
             self._incoming_id = 0  # After a failure, the writer starts again.
+            if offset == 0:  # Two torn headers could otherwise add up to a valid one for other data.
+                self._flash.write(slot_offset, bytes(_HEADER_BYTES))
             self._flash.write(slot_offset + _HEADER_BYTES + offset, chunk)
             if end == label.size_bytes:
                 self._flash.sync()

@@ -33,9 +33,10 @@ class ArbitratingReplica(StreamReplica):
         send_message: SendMessage,
         send_bulk: SendMessage,
         is_backlogged: Callable[[float], bool],
+        is_uplink_registering: Callable[[], bool],
         now_s: float,
     ) -> None:
-        super().__init__(messenger, send_message, send_bulk, is_backlogged, now_s)
+        super().__init__(messenger, send_message, send_bulk, is_backlogged, is_uplink_registering, now_s)
         self.leases = Leases(self._context.short_address, self._send_to_peers, self._context.get_utc_s)
         self.merge_entries = messenger.merge_entries
         self._send_claim = send_claim
@@ -51,9 +52,6 @@ class ArbitratingReplica(StreamReplica):
     def is_isolated(self) -> bool:
         """Whether this node has no uplink, while other coordinators may have one."""
         return not self._context.network.has_uplink and bool(self.list_peers())
-
-    def is_log_incomplete(self, now_s: float) -> bool:
-        return self.is_catching_up
 
     def acquire_lease(
         self,

@@ -65,6 +65,7 @@ class Checkpoints:
         self._merge_due_s = math.inf
         self._state_row_ids: list[int] = []  # Of the entries that are state and no message.
         self._scanned_row_id = 0
+        self._loss_count = 0  # That of `reader` at the last checkpoint.
 
     @property
     def timer_s(self) -> float:
@@ -91,10 +92,12 @@ class Checkpoints:
         labels, entry_count = self._list_labels(), self._log.read_head().row_id
         newest = max(labels.values(), default=CheckpointLabel())
         growth_count = max(_GROWTH_ENTRY_COUNT_MIN, newest.size_bytes // _BYTES_PER_GROWTH_ENTRY)
-        is_single = (
-            0 < list(labels.values()).count(newest) < min(COPY_COUNT, len(labels)) and newest.size_bytes
+        copy_count = list(labels.values()).count(newest) if newest.checkpoint_id else 0
+        is_due = entry_count and (
+            abs(entry_count - newest.entry_count) >= growth_count
+            or copy_count < min(COPY_COUNT, len(labels))
+            or self._loss_count != self._reader.loss_count  # The lost records may have been state.
         )
-        is_due = abs(entry_count - newest.entry_count) >= growth_count or is_single
         if not (is_due and labels and self._sealer.has_key) or self._transfers or self.read_newest(-1):
             return
         summaries = {
@@ -107,6 +110,7 @@ class Checkpoints:
             checkpoint_id, self._list_current_bodies(size_bytes_max * 9 // 10)
         )
         self._known_ids.add(checkpoint_id)
+        self._loss_count = self._reader.loss_count
         label = CheckpointLabel(checkpoint_id, entry_count, len(data))
         self._transfers = {gateway: _Transfer(label, data, True) for gateway in gateways}
 

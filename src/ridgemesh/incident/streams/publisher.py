@@ -108,6 +108,8 @@ class Publisher:
         self._send_message(address, heartbeat, now_s)
 
     def schedule_push(self, is_urgent: bool, now_s: float, requests_acknowledgement: bool = False) -> None:
+        if self._pushed_end == self._streams.own_end and not requests_acknowledgement:
+            return
         interval_s = _PUSH_INTERVAL_S + _PUSH_INTERVAL_PER_PEER_S * len(self.peers)
         due_s = max(now_s + (0 if is_urgent else ROUTINE_DELAY_S), self._pushed_at_s + interval_s)
         self._push_due_s = min(self._push_due_s, due_s)

@@ -1,7 +1,7 @@
 """Composes a coordinator's side of the stream log, and knows whether its picture is current."""
 
 import math
-from collections.abc import Callable, Iterable
+from collections.abc import Callable
 from typing import Any
 
 from msgspec import msgpack
@@ -46,7 +46,10 @@ _PEER_DECODER, _STORE_DECODER = msgpack.Decoder(PeerMessage), msgpack.Decoder(St
 
 
 class StreamReplica:
-    """`send_bulk` queues behind all other traffic, and `is_backlogged(now_s)` says that it does not drain."""
+    """`send_bulk` queues behind all other traffic, and `is_backlogged(now_s)` says that it does not drain.
+
+    `is_uplink_registering()` is true between the connection to a hub and its first answer.
+    """
 
     def __init__(
         self,
@@ -54,12 +57,13 @@ class StreamReplica:
         send_message: SendMessage,
         send_bulk: SendMessage,
         is_backlogged: Callable[[float], bool],
+        is_uplink_registering: Callable[[], bool],
         now_s: float,
     ) -> None:
         context, log = messenger.context, messenger.log
         assert log is not None and context.roster is not None
         self._context, self._roster, self._log = context, context.roster, log
-        self._is_backlogged = is_backlogged
+        self._is_backlogged, self._is_uplink_registering = is_backlogged, is_uplink_registering
         sealer = Sealer(context.identity, context.short_address, context.roster)
         streams = self.streams = StreamLog(context, log, messenger.merge_entries)
         self.publisher = Publisher(streams, self.list_peers, send_message, send_bulk, context.random)
@@ -74,7 +78,7 @@ class StreamReplica:
         self._failure_count = 0
         self._change_counts = log.change_count, log.message_change_count  # At the last numbering.
         self._active_at_s = self._connected_at_s = self._adoption_due_s = now_s
-        self._numbering_retry_s = self._heard_at_s = -math.inf
+        self._numbering_retry_s = self._heard_at_s = self._prompt_reply_deadline_s = -math.inf
         self._maintenance_due_s = now_s + HEARTBEAT_INTERVAL_S
         self._is_registered = False  # Ever since the boot.
         self._join_entry_count = log.read_head().row_id
@@ -85,8 +89,16 @@ class StreamReplica:
 
     @property
     def is_catching_up(self) -> bool:
+        """Whether entries are known to be missing, or a prompt source may still say so."""
         is_lagging = self.follower.measure_lag_s(self._active_at_s) > LAG_S_MAX + self.get_round_trip_s()
-        return self.is_joining or is_lagging or self.reader.is_lacking or self._checkpoints.is_reading
+        is_early = self._active_at_s < self._prompt_reply_deadline_s or not self._is_registered
+        is_checking = self.is_joining and (is_early or self._is_fetching())
+        return is_checking or is_lagging or self.reader.is_lacking or self._checkpoints.is_reading
+
+    def is_log_incomplete(self, now_s: float) -> bool:
+        """Return whether entries are being fetched, or a first reply is still expected."""
+        self._active_at_s = now_s
+        return self.is_joining or self.is_catching_up
 
     def list_peers(self) -> list[int]:
         coordinators = self._roster.list_short_addresses(Role.COORDINATOR)
@@ -113,6 +125,7 @@ class StreamReplica:
             self._join_deadline_s = now_s + _JOIN_TIMEOUT_S
         self.is_joining, self._active_at_s, self._heard_at_s = True, now_s, -math.inf
         self._awaited_peers, self._reply_deadline_s = set(self.list_peers()), now_s + timeout_s
+        self._prompt_reply_deadline_s = now_s + _REPLY_TIMEOUT_S
         with self.errors:
             self._join_entry_count = self._log.read_head().row_id
         self._number_rows(now_s)
@@ -127,10 +140,12 @@ class StreamReplica:
             self.reader.set_gateways(self._roster.list_short_addresses(Role.GATEWAY), now_s)
             self.writer.schedule_write(False, now_s)
 
-    def number_receptions(self, keys: Iterable[bytes], is_urgent: Callable[[], bool], now_s: float) -> None:
-        """Give the entries with `keys` sequence numbers. Call it last in the transaction that saves them."""
-        self.streams.number_rows(keys)
-        self._context.store.call_after_commit(lambda: self._publish_rows(is_urgent(), now_s))
+    def publish_rows(self, is_urgent: bool, now_s: float) -> None:
+        """Call it after the commit of `streams.number_rows`."""
+        self.publisher.schedule_push(is_urgent, now_s)
+        self.writer.schedule_write(False, now_s)
+        if not self.streams.has_new_rows:
+            self._change_counts = self._log.change_count, self._log.message_change_count
 
     def receive_datagram(self, sender: Member, content: bytes, now_s: float) -> None:
         self._active_at_s = now_s
@@ -188,7 +203,7 @@ class StreamReplica:
         )
         state = ReplicaState.CURRENT if is_confirmed or not self.list_peers() else ReplicaState.ALONE
         return {
-            "state": (ReplicaState.CATCHING_UP if self.is_catching_up else state).value,
+            "state": (ReplicaState.CATCHING_UP if self.is_log_incomplete(now_s) else state).value,
             "entry_count": entry_count,
             "digest": f"{digest:016x}",
             "rejected_entry_count": rejected_count + self.reader.rejected_record_count,
@@ -205,7 +220,8 @@ class StreamReplica:
         """Called before the answer to its first heartbeat. A subclass may override it."""
 
     def _expects_uplink(self) -> bool:
-        return self._context.network.has_uplink or (self.is_joining and not self._is_registered)
+        is_starting = self.is_joining and not self._is_registered
+        return self._context.network.has_uplink or self._is_uplink_registering() or is_starting
 
     def _number_rows(self, now_s: float) -> None:
         """Number what the messenger has logged, and start the waits that it has requested."""
@@ -220,14 +236,14 @@ class StreamReplica:
         keys, log.unreplicated_keys, end_sequence = log.unreplicated_keys, [], streams.own_end
         with self.errors:
             is_adopting = is_adoption_due and (
-                streams.count_old_rows() <= _PROMPT_ADOPTION_COUNT_MAX or not self.is_catching_up
+                streams.count_old_rows() <= _PROMPT_ADOPTION_COUNT_MAX or not self.is_log_incomplete(now_s)
             )
             streams.number_rows(includes_old_rows=is_adopting)
             if is_adopting:
                 self._adoption_due_s = now_s + _ADOPTION_INTERVAL_S if streams.count_old_rows() else math.inf
             is_urgent = bool(keys) or is_adopting or self._change_counts[1] != log.message_change_count
             if streams.own_end > end_sequence:
-                self._publish_rows(is_urgent, now_s)
+                self.publish_rows(is_urgent, now_s)
             self._change_counts, self._numbering_retry_s = (
                 (log.change_count, log.message_change_count),
                 -math.inf,
@@ -235,10 +251,6 @@ class StreamReplica:
             for key in keys:
                 if sequence := streams.get_own_sequence(key):
                     self.commits.add_wait(key, sequence, now_s)
-
-    def _publish_rows(self, is_urgent: bool, now_s: float) -> None:
-        self.publisher.schedule_push(is_urgent, now_s)
-        self.writer.schedule_write(False, now_s)
 
     def _receive_peer_message(self, sender: Member, message: PeerMessage, now_s: float) -> None:
         address = sender.short_address
@@ -289,19 +301,19 @@ class StreamReplica:
         self.streams.save_settled_rows()
         own_address = self._context.short_address
         candidates = own_address, *self.publisher.list_online_peers(now_s)
-        if min(candidates, key=compute_rank) == own_address and not self.is_catching_up:
+        if min(candidates, key=compute_rank) == own_address and not self.is_log_incomplete(now_s):
             self._checkpoints.write_if_due()
+
+    def _is_fetching(self) -> bool:
+        has_span = any(store.span for store in self.reader.stores.values())
+        return has_span or self.reader.is_lacking or self._checkpoints.is_reading or not self.follower.is_idle
 
     def _update_state(self, now_s: float) -> None:
         self.record_storage_failures(now_s)
         if self.is_joining:
             is_awaiting = self._awaited_peers or self.reader.is_awaiting_stores
             is_awaiting = is_awaiting or (not self._is_registered and self._reply_deadline_s < math.inf)
-            has_span = any(store.span for store in self.reader.stores.values())
-            is_fetching = has_span or self.reader.is_lacking or self._checkpoints.is_reading
-            self.is_joining = now_s < self._join_deadline_s and bool(
-                is_awaiting or is_fetching or not self.follower.is_idle
-            )
+            self.is_joining = now_s < self._join_deadline_s and (bool(is_awaiting) or self._is_fetching())
         is_healthy = now_s >= self.failed_at_s + _OWNERSHIP_HOLD_DOWN_S and not self._is_backlogged(now_s)
         self.reader.set_ownership(is_healthy and not self.is_joining, now_s)
-        self.commits.update_waits(bool(self._awaited_peers), now_s)
+        self.commits.update_waits(bool(self._awaited_peers) or self._is_uplink_registering(), now_s)

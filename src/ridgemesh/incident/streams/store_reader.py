@@ -65,6 +65,7 @@ class StoreReader:
         self.stores: dict[int, Store] = {}  # By the gateway's short address.
         self.initial_timeout_s = 0.0
         self.rejected_record_count = 0
+        self.loss_count = 0  # Of the stores that have come back with less than they had.
         self._streams, self._sealer, self._send_message = streams, sealer, send_message
         self._is_read_deferred, self._random = is_read_deferred, random
         self._can_own = False
@@ -112,6 +113,7 @@ class StoreReader:
         store = self.stores[gateway]
         store.link.record_response(summary.request_id, 0, now_s)
         if store.summary is None or store.summary.boot_id != summary.boot_id:
+            self.loss_count += summary.store_end_position < store.end_position
             store.checked, store.unreadable_position, store.end_position = RangeSet(), math.inf, 0
         if summary.end_position > store.end_position:
             store.end_position, store.end_seen_at_s = summary.end_position, now_s

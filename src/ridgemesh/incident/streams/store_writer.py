@@ -60,28 +60,40 @@ class StoreWriter:
         stores = self._reader.stores.values()
         return self._sealer.has_key and any(s.can_store and not s.link.timeout_count for s in stores)
 
+    @property
+    def is_refused(self) -> bool:
+        """Whether no gateway can store an entry, and not merely because none answers."""
+        has_refusal = any(not store.can_store for store in self._reader.stores.values())
+        return not self._sealer.has_key or (has_refusal and not self.may_store)
+
     def schedule_write(self, is_urgent: bool, now_s: float) -> None:
         self._write_due_s = min(self._write_due_s, now_s + (0 if is_urgent else ROUTINE_DELAY_S))
 
-    def reserve_record(self, sequence: int, size_bytes_max: int, now_s: float) -> bytes | None:
-        """Return the record of one entry for a proof to carry, unless it exceeds `size_bytes_max`."""
+    def reserve_record(self, sequence: int, size_bytes_max: int, now_s: float) -> bytes:
+        """Return the record of one entry for a proof to carry, or no bytes if it exceeds `size_bytes_max`."""
         bodies = self._streams.read_bodies(Run(self._streams.own_id, sequence, sequence + 1))
         if not (bodies and self._sealer.has_key):
-            return None
+            return b""
         part, *others = self._sealer.seal_record(self._streams.own_id, sequence, bodies)
         if others or len(part) > size_bytes_max:
-            return None
+            return b""
         self._reservations_s[sequence] = now_s + _RESERVATION_S
         return part
 
-    def end_reservation(self, sequence: int, is_stored: bool, now_s: float) -> None:
+    def end_reservation(
+        self, gateway: int, sequence: int, is_stored: bool, is_state: bool, now_s: float
+    ) -> None:
+        """An entry that `is_state` is written to two gateways too, so that no single one hides it."""
         self._reservations_s.pop(sequence, None)
-        if not is_stored:
+        if store := self._reader.stores.get(gateway):
+            store.can_store &= is_stored
+        if is_state or not is_stored:
             self.schedule_write(True, now_s)
-            return
-        for copy in self._copies:
-            copy.written.add_range(sequence, sequence + 1)
-        self._record_stored_entries(sequence, sequence + 1)
+        else:
+            for copy in self._copies:
+                copy.written.add_range(sequence, sequence + 1)
+        if is_stored:
+            self._record_stored_entries(sequence, sequence + 1)
 
     def receive_result(self, gateway: int, result: Written, now_s: float) -> None:
         store = self._reader.stores[gateway]
