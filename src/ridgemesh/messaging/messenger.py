@@ -84,7 +84,7 @@ class Messenger:
         }
         # The rejections by coordinators that arrived while `_has_active_emergency()` was true.
         self.emergency_rejection_count = 0
-        self._rejected_count = 0
+        self.rejected_count = 0
         self._refused_count = 0
         self._storage_error_count = 0
         self._last_storage_error: str | None = None
@@ -231,7 +231,7 @@ class Messenger:
 
     def receive_member_packet(self, packet: Packet, now_s: float) -> None:
         """Handle a MESSAGE, PROOF or GROUP packet."""
-        with self._count_errors():
+        with self.count_errors():
             if packet.kind == PacketKind.PROOF:
                 self._members.receive_proof(packet, now_s)
             elif packet.kind == PacketKind.GROUP:
@@ -241,7 +241,7 @@ class Messenger:
 
     def receive_payload(self, payload: Payload, now_s: float) -> None:
         """Handle LXMF traffic or a gateway's answer. Other payload types are ignored."""
-        with self._count_errors():
+        with self.count_errors():
             self._outsiders.receive_payload(payload, now_s)
         self._outbox.resume_key_lookups(now_s)
 
@@ -317,7 +317,7 @@ class Messenger:
     def get_status(self, now_s: float) -> dict[str, Any]:
         return self._outbox.get_status(now_s) | {
             "warnings": self.list_warnings(),
-            "rejected_packets": self._rejected_count,
+            "rejected_packets": self.rejected_count,
             "refused_outsider_messages": self._refused_count,
             **self._damage_counts,
             "storage_errors": self._storage_error_count,
@@ -329,7 +329,7 @@ class Messenger:
         if reply:
             self._replies.send_reply(reply, now_s)
         if record is None:
-            self._rejected_count += 1
+            self.rejected_count += 1
         elif isinstance(record, FragmentStatusRecord):
             if record.id_prefix.startswith(PRESENCE_PREFIX):
                 self._outbox.end_backoff(sender.address, now_s)
@@ -344,7 +344,7 @@ class Messenger:
         for proof in self.broadcasts.handle_timer(now_s):
             self._replies.send_reply(proof, now_s)
         if now_s >= self._receiver.timer_s:
-            with self._count_errors():
+            with self.count_errors():
                 for reply in self._receiver.take_deferred_replies(now_s):
                     self._replies.send_reply(reply, now_s)
         self.fanout.handle_timer(now_s)
@@ -482,12 +482,12 @@ class Messenger:
         return member is None
 
     @contextmanager
-    def _count_errors(self) -> Iterator[None]:
+    def count_errors(self) -> Iterator[None]:
         """Drop a packet that is invalid or cannot be saved. It gets no proof, so its sender retries."""
         try:
             yield
         except MalformedPacketError:
-            self._rejected_count += 1
+            self.rejected_count += 1
         except QuotaError:
             self._refused_count += 1
         except StorageError as error:

@@ -146,7 +146,7 @@ class CommandTransport(MemberTransport):
         messenger, log, other_keys = self._messenger, self._log, self._log.unreplicated_keys
         store, events = messenger.store, messenger.context.events
         failure_count, event_count = store.failure_count, len(events)
-        with messenger._count_errors():
+        with messenger.count_errors():
             with store.open_transaction():
                 try:
                     for request in requests:
@@ -167,10 +167,10 @@ class CommandTransport(MemberTransport):
                 self._answer_request(request, not state_keys.isdisjoint(request.keys), now_s)
 
     def _handle_request(self, request: _Request, now_s: float) -> None:
-        rejected_count = self._messenger._rejected_count
+        rejected_count = self._messenger.rejected_count
         self._request, self._log.unreplicated_keys = request, request.keys
         self._receive_packet(request.delivery.packet, now_s)
-        request.is_rejected = self._messenger._rejected_count != rejected_count
+        request.is_rejected = self._messenger.rejected_count != rejected_count
         if self._channel.roster.get_role(request.gateway) is not Role.GATEWAY:
             request.keys.clear()  # Its author is a coordinator, and has logged it.
 
