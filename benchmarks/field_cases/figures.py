@@ -110,8 +110,8 @@ def measure_goodput(run_index: int, runs: Sequence[RunResult]) -> Sample:
 
 
 def measure_goodput_share(run_index: int, runs: Sequence[RunResult]) -> Sample:
-    """Return one run's proofs in the measured phase, divided by the most of any run."""
-    rates = [run.report["proven_per_hour"] for run in runs]
+    """Return one run's proofs in the measured phase, divided by the most at that or any lower load."""
+    rates = [run.report["proven_per_hour"] for run in runs[: run_index + 1]]
     return Sample(rates[run_index] / max(*rates, 1))
 
 
