@@ -154,3 +154,28 @@ The old code's row extrapolates to 32 minutes for an hour, against 49 in the six
 | SQLite pages of 1,024 or 512 bytes | 51 and 53 µs for a contact, against 49 |
 | Less garbage collection | None ran in 20 simulated seconds. |
 | Encryption fills the cache of decryption | Not built. It would save about 3%, but no simulation would then run the code that opens a valid packet. |
+
+## Eighth pass: `command`, cells and a shared warm-up
+
+These are samples of CPU time on Python 3.14, of one field district (seed 1102) with the full backbone load, once each on a shared machine.
+
+| Phase | CPU seconds for each simulated second | The testbed's own code | Largest part |
+| --- | --- | --- | --- |
+| Joining, 0-500 s | 0.07 | 15% | Signing the strangers' announces, 8% |
+| 4,000/h to `command`, with 20 coordinators, each of which saves and signs | 0.39 | 12% | The coordinators' receptions and timers, 64% |
+| 10,000/h in cells with a given plan, and 2 coordinators | 0.10 | 17% | Frames reaching nodes, 24% |
+
+The wrong guess was that cells, with their many short frames, would make the medium dominant. It takes 9%. The testbed's largest function is the P5 checker's search for a pending reply, at 2 to 6%, so nothing in it was changed.
+Python 3.14 ran a small district in 41 s against 50 s on pyenv's 3.11, side by side and with the same trace.
+
+A capacity search and a benchmark case repeated the same beginning for every run.
+
+| Option | Result |
+| --- | --- |
+| Pickle the warmed-up district | Not possible: databases, keys and generators do not pickle. |
+| Warm up at one load, and fork to the others at the end of the warm-up | Rejected. Queues and routes would be those of another load, so an overload that takes minutes to build would pass. |
+| Fork at the first difference between the scenarios | Chosen. A branch needs no argument for its validity, because it is the whole run: `tests/testbed/test_branches.py` compares the reports, the times of proofs and the medium's random state. |
+
+Loads differ from half-way through the warm-up, so they share only the joining: about 45 CPU seconds for each further load. A fault or an overload and its reference run share the whole warm-up.
+Two details keep a branch equal to a whole run. Events that are added at the fork run before other callbacks of the same time, as they would have. And the fork precedes anything that looks ahead: the copy for a stale disk,
+and a given plan, which is made for the scenario's load. Only the measured size of the nodes' Python objects differs, by up to 80 bytes in the test.
