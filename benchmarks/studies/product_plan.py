@@ -2,6 +2,7 @@
 
 An option `planner.NAME` overrides a field of `PlannerSettings`. Other options reduce the survey of handhelds:
 `survey.sample_share` to a sample, `survey.counts=1` to each cell's count, `survey.even=1` to equal counts.
+With `survey.revised=1`, that plan is then revised for the true counts.
 """
 
 import math
@@ -34,7 +35,7 @@ def reduce_survey(survey, options, random):
     if options.get("survey.even"):
         counts = dict.fromkeys(survey.relay_levels_db, len(handhelds) // RELAY_COUNT)
     if options.get("survey.counts") or options.get("survey.even"):
-        handhelds = estimate_handheld_levels(survey.relay_levels_db, counts, random)
+        handhelds = estimate_handheld_levels(survey.relay_levels_db, counts)
     return survey._replace(handheld_levels_db=handhelds)
 
 
@@ -48,7 +49,7 @@ def format_product_plan(district_path, options):
         name = "relay_error_db" if b < RELAY_COUNT else "handheld_error_db"  # The default is `draw_survey`'s.
         error_db = random.gauss(0, math.sqrt(options[name] ** 2 - DEFAULT_OPTIONS[name] ** 2))
         links += [(a + 1, b + 1, max(margin_db + error_db, 0)), (b + 1, a + 1, max(margin_db + error_db, 0))]
-    survey = reduce_survey(draw_survey(roles, links, random), options, random)
+    full_survey = draw_survey(roles, links, random)
     overrides = {
         name.removeprefix(PREFIX): value for name, value in options.items() if name.startswith(PREFIX)
     }
@@ -61,7 +62,11 @@ def format_product_plan(district_path, options):
     settings = replace(
         settings, exchange_s=headers_s + 2 * latency_s + 0.12, cell_frame_s=cell_frame_s, **overrides
     )
-    plan = create_plan(survey, options["plan_load"] or options["load"], frequency_count, settings, random)
+    arguments = options["plan_load"] or options["load"], frequency_count, settings, random
+    plan = create_plan(reduce_survey(full_survey, options, random), *arguments)
+    if options.get("survey.revised"):
+        survey = reduce_survey(full_survey, {"survey.counts": 1}, random)
+        plan = create_plan(survey, *arguments, previous=plan.arrangement)
     return "".join(format_share(plan.shares[index + 1]) for index in range(RELAY_COUNT))
 
 

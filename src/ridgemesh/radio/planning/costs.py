@@ -4,10 +4,9 @@ import math
 from dataclasses import dataclass, replace
 
 from ridgemesh.core.ports import RadioParameters
+from ridgemesh.radio.access.cells.timing import CELL_HEADER_BYTES, SlotTiming
 
 _TUNED_BITRATE_BPS = 1000
-_POLL_HEADER_BYTES, _RESPONSE_HEADER_BYTES, _CELL_HEADER_BYTES = 11, 9, 13
-_PROCESSING_S = _TRANSMIT_JITTER_S = 0.02
 _PRICED_UTILIZATION_MAX = 1.3
 _SCARCE_FREQUENCY_COUNT = 5
 
@@ -35,6 +34,10 @@ class PlannerSettings:
     link_conflict_weight: float = 1.5  # Of a handheld behind a link, relative to one in the cell.
     two_hop_conflict: float = 0.1
     idle_duty: float = 0.05  # The share of time in which an empty cell transmits.
+
+    # A revision changes a parent or a frequency only for this gain. The latter is for each handheld.
+    parent_change_cost: float = 4.0
+    frequency_change_cost: float = 0.05
 
     # A tree's period is the shortest that keeps its relays within `period_utilization`. The lower limit
     # rises from `period_idle_s` without load to `period_min_s` at `period_load_per_hour`.
@@ -70,15 +73,13 @@ def estimate_attempt_count(level_db: float) -> float:
 
 def create_planner_settings(parameters: RadioParameters, frequency_count: int) -> PlannerSettings:
     defaults, scale = PlannerSettings(), _TUNED_BITRATE_BPS / parameters.bitrate_bps
-    latency_min_s = parameters.latency_s + _PROCESSING_S
-    latency_max_s = latency_min_s + parameters.jitter_s
-    headers_s = sum(map(parameters.get_airtime_s, (_POLL_HEADER_BYTES, _RESPONSE_HEADER_BYTES)))
+    timing = SlotTiming(parameters)
     settings = replace(
         defaults,
         cell_message_s=defaults.cell_message_s * scale,
         link_message_s=defaults.link_message_s * scale,
-        exchange_s=headers_s + latency_min_s + latency_max_s + _TRANSMIT_JITTER_S,
-        cell_frame_s=parameters.get_airtime_s(_CELL_HEADER_BYTES) + latency_max_s,
+        exchange_s=timing.exchange_s,
+        cell_frame_s=timing.get_airtime_s(CELL_HEADER_BYTES) + timing.latency_max_s,
     )
     if frequency_count > _SCARCE_FREQUENCY_COUNT:
         return settings

@@ -13,6 +13,7 @@ from ridgemesh.radio.planning.trees import IDLE_HANDHELD_COUNT, Forest
 Conflicts = dict[int, defaultdict[int, float]]  # Symmetric, by the addresses of two relays.
 
 _STEPS_PER_RELAY = 1500
+_INITIAL_TEMPERATURE, _REVISION_TEMPERATURE = 5.0, 0.05
 _RATE_MIN_PER_S = 0.002  # Of a handheld. A plan for a light load keeps the frequencies that a peak needs.
 # The airtime of a message and its proof: from a handheld, to a handheld, and in each direction of a link.
 _UPWARD_S, _DOWNWARD_S, _LINK_S = 0.8, 0.35, 0.3
@@ -79,7 +80,7 @@ def compute_conflicts(survey: Survey, forest: Forest) -> Conflicts:
     return conflicts
 
 
-def measure_conflict(conflicts: Conflicts, frequencies: Mapping[int, int]) -> float:
+def sum_conflicts(conflicts: Conflicts, frequencies: Mapping[int, int]) -> float:
     return sum(
         conflict
         for relay, row in conflicts.items()
@@ -89,18 +90,23 @@ def measure_conflict(conflicts: Conflicts, frequencies: Mapping[int, int]) -> fl
 
 
 def assign_frequencies(
-    forest: Forest, conflicts: Conflicts, frequency_count: int, random: Random
+    forest: Forest, conflicts: Conflicts, frequency_count: int, previous: Mapping[int, int], random: Random
 ) -> dict[int, int]:
-    """Return each relay's home frequency, found by simulated annealing."""
-    frequencies = {relay: random.randrange(frequency_count) for relay in forest.relays}
+    """Return each relay's home frequency, found by simulated annealing. Leaving `previous` has a cost."""
+    previous = {relay: frequency for relay, frequency in previous.items() if frequency < frequency_count}
+    frequencies = {relay: previous.get(relay, random.randrange(frequency_count)) for relay in forest.relays}
     costs = {relay: [0.0] * frequency_count for relay in forest.relays}  # Of each choice, given the others.
     for address, relay in forest.relays.items():
         costs[address][0] = _CONTENTION_CONFLICT * (relay.handheld_count + relay.subtree_handheld_count + 1)
+        if address in previous:
+            handheld_count = relay.handheld_count + IDLE_HANDHELD_COUNT
+            costs[address][previous[address]] -= forest.settings.frequency_change_cost * handheld_count
         for other, conflict in conflicts[address].items():
             costs[address][frequencies[other]] += conflict
     moves = [(relay, frequency) for relay in forest.relays for frequency in range(frequency_count)]
     step_count = _STEPS_PER_RELAY * len(forest.relays)
-    steps = zip(random.choices(moves, k=step_count), list_temperatures(5, step_count), strict=True)
+    temperatures = list_temperatures(_REVISION_TEMPERATURE if previous else _INITIAL_TEMPERATURE, step_count)
+    steps = zip(random.choices(moves, k=step_count), temperatures, strict=True)
     for (address, frequency), temperature in steps:
         current = frequencies[address]
         change = costs[address][frequency] - costs[address][current]

@@ -7,21 +7,34 @@ from typing import NamedTuple
 from ridgemesh.core.errors import InputError
 from ridgemesh.core.ports import FREQUENCY_COUNT_MAX
 from ridgemesh.radio.access.cells.plan import RelayPlan, encode_relay_plan, parse_relay_plan
+from ridgemesh.radio.access.cells.switch import FREQUENCY_COUNT_MIN
 from ridgemesh.radio.planning.appointments import choose_period_s, compute_utilization, iterate_appointments
 from ridgemesh.radio.planning.costs import PlannerSettings
-from ridgemesh.radio.planning.frequencies import assign_frequencies, compute_conflicts
+from ridgemesh.radio.planning.frequencies import assign_frequencies, compute_conflicts, sum_conflicts
 from ridgemesh.radio.planning.survey import Survey
 from ridgemesh.radio.planning.trees import Forest, PlannedRelay
 
-# With fewer, neighboring cells destroy each other's frames, and contention carries more.
-FREQUENCY_COUNT_MIN = 3
-
 _SAME_TREE_BACKUP_COST = 1.0
+
+
+class Arrangement(NamedTuple):
+    """The part of a plan whose change interrupts traffic, by each relay's short address."""
+
+    parents: Mapping[int, int]
+    frequencies: Mapping[int, int]
 
 
 class CellPlan(NamedTuple):
     shares: dict[int, RelayPlan]  # By short address. A relay with no surveyed path to a root has none.
     cells: dict[int, int]  # The relay that each handheld is expected to select.
+    interference: float  # The expected losses to other cells on the same frequency, for each handheld.
+
+    @property
+    def arrangement(self) -> Arrangement:
+        return Arrangement(
+            {relay: share.parent for relay, share in self.shares.items()},
+            {relay: share.frequency for relay, share in self.shares.items()},
+        )
 
 
 def check_frequency_count(frequency_count: int) -> None:
@@ -39,17 +52,25 @@ def create_plan(
     random: Random,
     version: int = 1,
     effective_s: float = 0.0,
+    previous: Arrangement | None = None,
 ) -> CellPlan:
+    """With `previous`, change a parent or a frequency only for a gain that outweighs the disruption."""
     check_frequency_count(frequency_count)
     forest = Forest(survey, load_per_hour, settings)
+    if previous:
+        forest.restore_parents(previous.parents)
     forest.optimize(random)
-    frequencies = assign_frequencies(forest, compute_conflicts(survey, forest), frequency_count, random)
+    conflicts = compute_conflicts(survey, forest)
+    frequencies = assign_frequencies(
+        forest, conflicts, frequency_count, previous.frequencies if previous else {}, random
+    )
     shares: dict[int, RelayPlan] = {}
     for root in forest.roots:
         period_s = choose_period_s(forest, root, load_per_hour, random)
         template = RelayPlan(version, effective_s, 0, period_s, root=root.address)
         shares |= _create_tree_shares(survey, forest, frequencies, template, random)
-    return CellPlan(shares, {handheld: cell.address for handheld, cell in forest.cells.items()})
+    cells = {handheld: cell.address for handheld, cell in forest.cells.items()}
+    return CellPlan(shares, cells, sum_conflicts(conflicts, frequencies) / max(len(cells), 1))
 
 
 def _create_tree_shares(

@@ -26,15 +26,14 @@ class Survey(NamedTuple):
         }
 
 
-def estimate_handheld_levels(
-    relay_levels_db: Levels, handheld_counts: Mapping[int, int], random: Random
-) -> Levels:
+def estimate_handheld_levels(relay_levels_db: Levels, handheld_counts: Mapping[int, int]) -> Levels:
     """Draw levels for `handheld_counts[relay]` handhelds in each cell. Their keys are negative.
 
     A handheld hears the neighbors of its relay as that relay does, less a mast's gain, and with a spread.
     """
     handhelds = []
     for relay, count in sorted(handheld_counts.items()):
+        random = Random(relay)  # A change of one count then leaves all other draws as they were.
         for _ in range(count):
             own_db = max(random.gauss(_CELL_LEVEL_DB, _SPREAD_DB), _CELL_LEVEL_MIN_DB)
             levels_db = {

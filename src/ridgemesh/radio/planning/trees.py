@@ -2,7 +2,7 @@
 
 import heapq
 import math
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field
 from random import Random
 
@@ -14,7 +14,9 @@ from ridgemesh.radio.planning.survey import Survey
 IDLE_HANDHELD_COUNT = 3  # Added to each cell's weight, because handhelds may enter an empty one.
 
 _ROUND_COUNT = 9
+_RESTORE_PASS_COUNT = 3  # A move can be impossible until another has been made.
 _STEPS_PER_RELAY = 40  # In each round.
+_INITIAL_TEMPERATURE, _REVISION_TEMPERATURE = 10.0, 0.5
 _SELECTION_HYSTERESIS = 0.1
 
 
@@ -25,6 +27,7 @@ class PlannedRelay:
     parent: "PlannedRelay | None" = None
     children: list["PlannedRelay"] = field(default_factory=list)
     handheld_count: int = 0
+    previous_parent: int = 0  # In the plan that is being revised.
     # `Forest.update_tree` derives the rest.
     subtree_handheld_count: int = 0
     work_share: float = 0.0  # The share of time that payload takes.
@@ -125,6 +128,7 @@ class Forest:
             attempt_count = relay.links[parent.address][1]
             link_share = relay.subtree_handheld_count * rate_per_s * settings.link_message_s * attempt_count
             overhead_s = settings.exchange_s * settings.exchanges_per_visit * attempt_count
+            cost += settings.parent_change_cost * (relay.previous_parent not in (0, parent.address))
             for end in relay, parent:
                 end.work_share += link_share
                 end.overhead_s += overhead_s
@@ -145,8 +149,22 @@ class Forest:
             relay = parent
         return price
 
+    def restore_parents(self, parents: Mapping[int, int]) -> None:
+        """Start from those of `parents` that are still possible, and charge for leaving them."""
+        for _ in range(_RESTORE_PASS_COUNT):
+            for address, relay in self.relays.items():
+                if (
+                    relay.parent
+                    and (parent := parents.get(address, 0)) in relay.links.keys() & self.relays.keys()
+                ):
+                    relay.previous_parent = parent
+                    self.move_relay(relay, self.relays[parent])
+            self._update_trees()
+            self.select_cells()
+
     def optimize(self, random: Random) -> None:
         """Alternate simulated annealing of the parents with the handhelds' selection of cells."""
+        is_revision = any(relay.previous_parent for relay in self.relays.values())
         moves = [
             (relay, self.relays[peer])
             for relay in self.relays.values()
@@ -155,7 +173,9 @@ class Forest:
             if peer in self.relays
         ]
         step_count = _STEPS_PER_RELAY * (len(self.relays) - len(self.roots))
-        for temperature in list_temperatures(10, _ROUND_COUNT):
+        for temperature in list_temperatures(
+            _REVISION_TEMPERATURE if is_revision else _INITIAL_TEMPERATURE, _ROUND_COUNT
+        ):
             for relay, parent in random.choices(moves, k=step_count):
                 previous_parent, previous_cost = relay.parent, self.cost
                 assert previous_parent

@@ -46,6 +46,11 @@ class RelayPlan(NamedTuple):
     utilization: float = 0.0  # Expected share of time in visits, polls and cell payload.
     neighbor_frequency_mask: int = 0  # Bit i is set if an audible relay has home frequency i.
 
+    @property
+    def is_withdrawal(self) -> bool:
+        """Whether the relay returns to contention at `effective_s`. It then has no parent or children."""
+        return not self.period_s
+
     def compute_next_visit_s(self, appointment: Appointment, mesh_time_s: float) -> float:
         """Return the first mesh time from `mesh_time_s` at which `appointment` starts."""
         first_s = self.effective_s + appointment.offset_s
@@ -87,7 +92,7 @@ def parse_relay_plan(data: bytes) -> RelayPlan:
     except struct.error as error:
         raise MalformedPacketError(f"a relay's plan cannot have {len(data)} bytes") from error
     child_count = len(appointments) - bool(parent)
-    if period < _PERIOD_STEPS_PER_S or not 0 <= child_count <= CHILD_COUNT_MAX:
+    if (period < _PERIOD_STEPS_PER_S and (period or appointments)) or not 0 <= child_count <= CHILD_COUNT_MAX:
         raise MalformedPacketError(f"a relay's plan cannot have {period=} and {child_count=}")
     return RelayPlan(
         version=version,

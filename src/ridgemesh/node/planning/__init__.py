@@ -1,0 +1,1 @@
+"""Surveys the district over the air, and distributes the plan of cells."""

@@ -1,0 +1,127 @@
+"""A relay's or gateway's part in planning: it reports what it has measured, and installs its share."""
+
+import math
+from collections import Counter
+from typing import NamedTuple
+
+from ridgemesh.core.arena import Arena
+from ridgemesh.core.errors import MalformedPacketError
+from ridgemesh.crypto.roster import Role
+from ridgemesh.node.context import NodeContext
+from ridgemesh.node.planning.messages import (
+    NO_CELL,
+    CellCount,
+    LinkReport,
+    PlanOrder,
+    TreeReport,
+    parse_order,
+)
+from ridgemesh.radio.access.cells.switch import supports_cells
+from ridgemesh.radio.network import RadioNetwork
+from ridgemesh.radio.tables import AddressTable
+
+TREE_REPORT_INTERVAL_S = 30.0
+
+_LINK_COUNT_MAX = 24
+_CELL_COUNT_MAX = 48  # With the links, they fit one backbone packet.
+_PLAIN_LEVEL_DB = 10  # Without signal reports.
+_FIRST_REPORT_DELAY_S = 60.0, 180.0  # Most neighbors have been heard by then.
+_REPORT_INTERVAL_MIN_S, _REPORT_INTERVAL_MAX_S, _REPORT_INTERVAL_GROWTH = 200.0, 3600.0, 3
+_LOAD_MEMORY_S = 120.0
+
+
+class _Level(NamedTuple):
+    address: int
+    level_db: int
+
+
+class PlanReporter:
+    """Reports are not acknowledged. They follow the boot and each new parent, and then become rare.
+
+    In cells, a relay no longer hears the neighbors on other frequencies, so their levels never expire here.
+    """
+
+    __slots__ = "_context", "_due_s", "_interval_s", "_levels", "_load", "_load_updated_s", "_parent"
+
+    def __init__(self, context: NodeContext, arena: Arena, now_s: float) -> None:
+        self._context = context
+        self._levels = AddressTable(arena, "survey_levels", _LINK_COUNT_MAX, "B", _Level)
+        self._due_s, self._interval_s = now_s + context.random.uniform(*_FIRST_REPORT_DELAY_S), 0.0
+        self._parent = 0
+        self._load, self._load_updated_s = 0.0, now_s
+
+    def observe_radio(self, radio: RadioNetwork, now_s: float) -> bool:
+        """Record the neighbors' levels, and return whether a report is due. Call this every few seconds."""
+        levels_db = dict(self._levels)
+        for neighbor in radio.list_neighbors(now_s):
+            margin_db = _PLAIN_LEVEL_DB if neighbor["margin_db"] is None else neighbor["margin_db"]
+            levels_db[neighbor["short_address"]] = min(max(round(margin_db), 0), 0xFF)
+        self._levels.clear()
+        for address in sorted(levels_db, key=levels_db.__getitem__)[-_LINK_COUNT_MAX:]:
+            self._levels.put_record(_Level(address, levels_db[address]))
+        if not radio.has_uplink:
+            return False
+        if radio.parent != self._parent and self._interval_s:
+            self._due_s, self._interval_s = min(self._due_s, now_s + TREE_REPORT_INTERVAL_S), 0
+        self._parent = radio.parent
+        if now_s < self._due_s:
+            return False
+        interval_s = max(_REPORT_INTERVAL_GROWTH * self._interval_s, _REPORT_INTERVAL_MIN_S)
+        self._interval_s = min(interval_s, _REPORT_INTERVAL_MAX_S) if radio.parent else TREE_REPORT_INTERVAL_S
+        self._due_s = now_s + self._interval_s - 1
+        return True
+
+    def record_messages(self, message_count: int, now_s: float) -> None:
+        """Count messages that cross this gateway's boundary."""
+        self._load *= math.exp((self._load_updated_s - now_s) / _LOAD_MEMORY_S)
+        self._load, self._load_updated_s = self._load + message_count * 3600 / _LOAD_MEMORY_S, now_s
+
+    def create_link_report(self, radio: RadioNetwork) -> LinkReport:
+        parameters, share = self._context.radio_parameters, radio.plan
+        return LinkReport(
+            version=share.version if share else 0,
+            frequency_count=parameters.frequency_count if supports_cells(parameters) else 1,
+            frequency=share.frequency if share and not share.is_withdrawal else NO_CELL,
+            levels_db=dict(self._levels),
+        )
+
+    def create_tree_report(self, radio: RadioNetwork, now_s: float) -> TreeReport:
+        roster, clock = self._context.roster, radio.clock
+        assert roster is not None
+        counts = Counter(radio.find_last_relay(handheld) for handheld, _ in radio.list_routes())
+        cells = [
+            CellCount(relay, [0, *route][-2], counts[relay])
+            for role in (Role.GATEWAY, Role.RELAY)
+            for relay in roster.list_short_addresses(role)
+            if (route := radio.list_route(relay))
+        ]
+        self.record_messages(0, now_s)
+        return TreeReport(
+            clock.timebase_id,
+            round(clock.get_mesh_time_s(now_s)),
+            min(round(self._load), 0xFFFF),
+            cells[:_CELL_COUNT_MAX],
+            self.create_link_report(radio),
+        )
+
+    def receive_order(self, data: bytes, radio: RadioNetwork, now_s: float) -> None:
+        """Apply an order, unless it is outdated or unusable. The caller answers with a report in any case."""
+        try:
+            order = parse_order(data)
+        except MalformedPacketError:  # It may be `REPORT_REQUEST`.
+            return
+        if self._is_applicable(order, radio):
+            radio.install_plan(order.share, now_s)
+
+    def _is_applicable(self, order: PlanOrder, radio: RadioNetwork) -> bool:
+        parameters, share, held = self._context.radio_parameters, order.share, radio.plan
+        if order.timebase_id != radio.clock.timebase_id or not supports_cells(parameters):
+            return False
+        assert self._context.membership is not None
+        recipient = share.appointment.child if share.appointment else share.root
+        return (
+            recipient == self._context.membership.short_address
+            and max(share.frequency, share.parent_frequency, share.backup_frequency)
+            < parameters.frequency_count
+            and (held is None or share.effective_s > held.effective_s)
+        )

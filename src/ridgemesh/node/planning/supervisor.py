@@ -1,0 +1,204 @@
+"""A coordinator's part in planning: whether it is the planner, when it plans, and the delivery of shares."""
+
+import math
+from collections.abc import Callable
+from random import Random
+from typing import Any
+
+from ridgemesh.core.ports import FREQUENCY_COUNT_MAX, RadioParameters
+from ridgemesh.crypto.roster import Role, Roster
+from ridgemesh.node.health.replicator import list_collectors
+from ridgemesh.node.health.report import ADDRESS
+from ridgemesh.node.planning.messages import REPORT_REQUEST, PlanOrder, encode_order
+from ridgemesh.node.planning.reporter import TREE_REPORT_INTERVAL_S
+from ridgemesh.node.planning.table import SurveyTable
+from ridgemesh.radio.access.cells.plan import RelayPlan
+from ridgemesh.radio.access.cells.switch import FREQUENCY_COUNT_MIN
+from ridgemesh.radio.planning.costs import create_planner_settings
+from ridgemesh.radio.planning.planner import CellPlan, create_plan
+
+START_LOAD_PER_HOUR = 2400  # Contention carries this in the worst districts, and with a third of the latency.
+START_TREE_LOAD_PER_HOUR = 1000
+# To deliver the shares, and for the relays to tell their handhelds. Contention delivers more slowly.
+START_NOTICE_S, REVISION_NOTICE_S = 180, 120
+IDLE_TIMEOUT_S = 1200.0  # At under half of the starting loads. The plan is then withdrawn.
+INTERFERENCE_MAX = 0.4  # Of `CellPlan`. Above it, cells carry less than contention.
+
+_TICK_S = 5.0
+_HEARTBEAT = b""
+_HEARTBEAT_INTERVAL_S = TREE_REPORT_INTERVAL_S
+_HEARTBEAT_TIMEOUT_S = 3.5 * _HEARTBEAT_INTERVAL_S
+_RETRY_INTERVAL_MIN_S, _RETRY_INTERVAL_MAX_S, _RETRY_GROWTH = 20.0, 300.0, 1.25
+_REQUEST_DELAY_S = 240.0  # A relay that has just started reports by itself.
+_SETTLING_S = 60.0  # After a plan takes effect, the routes follow it.
+_REVIEW_INTERVAL_S = 600.0
+_DESIGN_RATE_PER_HOUR = 20  # Of a handheld. A plan for this peak also serves any lower load.
+_UTILIZATION_CHANGE_MAX = 0.15  # Beyond it, the appointments no longer fit the visits.
+
+
+class PlanSupervisor:
+    """It is idle until a gateway reports. `send_message` takes a short address, bytes and the time."""
+
+    def __init__(
+        self,
+        roster: Roster,
+        own_address: int,
+        send_message: Callable[[int, bytes, float], object],
+        random: Random,
+    ) -> None:
+        self._roster, self._own_address = roster, own_address
+        self._send_message, self._random = send_message, random
+        self._table = SurveyTable(roster)
+        self.shares: dict[int, RelayPlan] = {}
+        self.state = "inactive"
+        self.timer_s = math.inf
+        self._timebase_id = b""
+        # The timebase, and each relay with whether it was a root.
+        self._reviewed_inputs: tuple[bytes, set[tuple[int, bool]]] | None = None
+        self._standby_end_s = self._heartbeat_due_s = self._busy_s = -math.inf
+        self._settled_s = self._review_due_s = -math.inf
+        self._retries: dict[int, tuple[float, float]] = {}  # The next attempt and the interval, by relay.
+
+    def receive_message(self, sender: int, message: bytes, now_s: float) -> None:
+        """May raise `MalformedPacketError`."""
+        if self._roster.get_role(sender) is Role.GATEWAY:
+            self._table.receive_message(sender, message, now_s)
+            if self.timer_s == math.inf:  # Hear all gateways, and any planner, first.
+                self._standby_end_s, self._busy_s = now_s + 1.5 * _HEARTBEAT_INTERVAL_S, now_s
+                self.timer_s = now_s
+        elif sender < self._own_address:
+            self._standby_end_s = now_s + _HEARTBEAT_TIMEOUT_S
+
+    def handle_timer(self, now_s: float) -> None:
+        if now_s < self.timer_s:
+            return
+        self.timer_s = now_s + _TICK_S
+        clock, loads = self._table.read_clock(now_s), self._table.list_loads_per_hour(now_s)
+        if clock is None:
+            self.state, self.timer_s = "inactive", math.inf
+            return
+        load_share = max(sum(loads) / START_LOAD_PER_HOUR, max(loads) / START_TREE_LOAD_PER_HOUR)
+        if load_share >= 0.5:
+            self._busy_s = now_s
+        if now_s < self._standby_end_s:
+            self.state, self.shares, self._settled_s, self._review_due_s = "standby", {}, now_s, now_s
+            return
+        self._send_heartbeats(now_s)
+        gateways = self._table.list_gateways(now_s)
+        has_cells = self._table.has_cells(now_s)
+        is_needed = now_s < self._busy_s + IDLE_TIMEOUT_S if has_cells else load_share >= 1
+        if now_s >= self._settled_s:
+            self._update_shares(gateways, clock, sum(loads) if is_needed else None, has_cells, now_s)
+        self._send_orders(gateways, is_needed, now_s)
+
+    def _update_shares(
+        self,
+        gateways: dict[int, int],
+        clock: tuple[bytes, float],
+        load_per_hour: int | None,
+        has_cells: bool,
+        now_s: float,
+    ) -> None:
+        """`load_per_hour` is None if contention suffices."""
+        (timebase_id, mesh_time_s), notice_s = clock, REVISION_NOTICE_S if has_cells else START_NOTICE_S
+        effective_s = round(mesh_time_s) + notice_s
+        template = RelayPlan(effective_s % 0xFFFF + 1, effective_s, frequency=0, period_s=0)
+        inputs = timebase_id, {(relay, relay == gateway) for relay, gateway in gateways.items()}
+        if load_per_hour is None:
+            self.state, plan = "contention", None
+        elif gateways.keys() - self._table.links.keys():
+            self.state, self._review_due_s = "surveying", now_s  # A silent relay may be unable to retune.
+            return
+        elif now_s >= self._review_due_s or inputs != self._reviewed_inputs or self.state == "contention":
+            self._reviewed_inputs, self._review_due_s = inputs, now_s + _REVIEW_INTERVAL_S
+            self.state, plan = self._create_plan(template, load_per_hour, now_s)
+        else:
+            return
+        if plan:
+            shares = plan.shares
+        else:
+            shares = {relay: template._replace(root=relay) for relay in gateways} if has_cells else {}
+        if timebase_id != self._timebase_id or _is_different(self.shares, shares):
+            self.shares, self._timebase_id = shares, timebase_id
+            if shares:
+                self._settled_s = now_s + notice_s + _SETTLING_S
+                self._retries.clear()
+
+    def _create_plan(
+        self, template: RelayPlan, load_per_hour: int, now_s: float
+    ) -> tuple[str, CellPlan | None]:
+        """Return the state, and the plan unless cells cannot work."""
+        survey, previous = self._table.create_survey(now_s), self._table.get_arrangement(self.shares)
+        frequency_count = min(
+            FREQUENCY_COUNT_MAX,
+            *(self._table.links[relay].frequency_count for relay in survey.relay_levels_db),
+        )
+        if frequency_count < FREQUENCY_COUNT_MIN:
+            return "unsupported", None
+        plan = create_plan(
+            survey,
+            max(load_per_hour, _DESIGN_RATE_PER_HOUR * len(survey.handheld_levels_db)),
+            frequency_count,
+            create_planner_settings(RadioParameters(), frequency_count),
+            self._random,
+            template.version,
+            template.effective_s,
+            previous if previous.frequencies else None,
+        )
+        return ("cells", plan) if plan.interference <= INTERFERENCE_MAX else ("too_few_frequencies", None)
+
+    def _send_heartbeats(self, now_s: float) -> None:
+        if now_s >= self._heartbeat_due_s:
+            self._heartbeat_due_s = now_s + _HEARTBEAT_INTERVAL_S
+            for coordinator in list_collectors(self._roster):
+                if coordinator > self._own_address:
+                    self._send_message(coordinator, _HEARTBEAT, now_s)
+
+    def _send_orders(self, gateways: dict[int, int], is_needed: bool, now_s: float) -> None:
+        """Repeat each relay's share, or the request for its report, until a report shows its effect."""
+        for relay, gateway in gateways.items():
+            report, share = self._table.links.get(relay), self.shares.get(relay)
+            if report is None:
+                order, delay_s = REPORT_REQUEST, _REQUEST_DELAY_S
+            elif share and share.version != report.version:
+                order, delay_s = encode_order(PlanOrder(self._timebase_id, share)), 0
+            else:
+                self._retries.pop(relay, None)
+                continue
+            due_s, interval_s = self._retries.setdefault(relay, (now_s + delay_s, _RETRY_INTERVAL_MIN_S))
+            if now_s >= due_s or (is_needed and due_s > now_s + interval_s):
+                self._retries[relay] = (
+                    now_s + interval_s,
+                    min(interval_s * _RETRY_GROWTH, _RETRY_INTERVAL_MAX_S),
+                )
+                self._send_message(gateway, ADDRESS.pack(relay) + order, now_s)
+
+    def get_status(self, now_s: float) -> dict[str, Any]:
+        gateways, links = self._table.list_gateways(now_s), self._table.links
+        return {
+            "state": self.state,
+            "load_per_hour": sum(self._table.list_loads_per_hour(now_s)),
+            "unreported": [self._roster.get_call_sign(relay) for relay in gateways if relay not in links],
+            "cells": [
+                {
+                    "call_sign": self._roster.get_call_sign(relay),
+                    "parent": self._roster.get_call_sign(share.parent) if share.parent else None,
+                    "frequency": share.frequency,
+                    "utilization": round(share.utilization, 2),
+                    "is_confirmed": links[relay].version == share.version,
+                }
+                for relay, share in sorted(self.shares.items())
+                if not share.is_withdrawal
+            ],
+        }
+
+
+def _is_different(shares: dict[int, RelayPlan], revisions: dict[int, RelayPlan]) -> bool:
+    def get_structure(share: RelayPlan) -> tuple[int, int, bool]:
+        return share.parent, share.frequency, share.is_withdrawal
+
+    return shares.keys() != revisions.keys() or any(
+        get_structure(share) != get_structure(revisions[relay])
+        or abs(share.utilization - revisions[relay].utilization) > _UTILIZATION_CHANGE_MAX
+        for relay, share in shares.items()
+    )

@@ -1,0 +1,127 @@
+"""A coordinator's record of the reports of relays and gateways, from which it derives the survey."""
+
+from collections import Counter
+from collections.abc import Mapping
+from typing import NamedTuple
+
+from ridgemesh.crypto.roster import Roster
+from ridgemesh.node.config import ROUTER_ROLES
+from ridgemesh.node.health.report import ADDRESS
+from ridgemesh.node.planning.messages import (
+    NO_CELL,
+    CellCount,
+    LinkReport,
+    TreeReport,
+    parse_link_report,
+    parse_tree_report,
+)
+from ridgemesh.node.planning.reporter import TREE_REPORT_INTERVAL_S
+from ridgemesh.radio.access.cells.plan import RelayPlan
+from ridgemesh.radio.planning.planner import Arrangement
+from ridgemesh.radio.planning.survey import Survey, estimate_handheld_levels
+
+_ABSENCE_TIMEOUT_S = 3.5 * TREE_REPORT_INTERVAL_S
+
+
+class _Sighting(NamedTuple):
+    cell: CellCount
+    gateway: int
+    seen_s: float
+
+
+class SurveyTable:
+    """It is in memory only. A coordinator that starts requests the reports again."""
+
+    def __init__(self, roster: Roster) -> None:
+        self._roster = roster
+        self.links: dict[int, LinkReport] = {}  # The levels include those of earlier reports.
+        self._trees: dict[int, tuple[TreeReport, float]] = {}  # By gateway, with the time of arrival.
+        self._sightings: dict[int, _Sighting] = {}  # By relay.
+
+    def receive_message(self, gateway: int, message: bytes, now_s: float) -> None:
+        """`message` is the reporter's short address and its report. May raise `MalformedPacketError`."""
+        reporter, data = int.from_bytes(message[: ADDRESS.size]), message[ADDRESS.size :]
+        if not self._is_relay(reporter):
+            return
+        if reporter == gateway:
+            tree = parse_tree_report(data)
+            listed = (
+                {cell.relay for cell in self._trees[gateway][0].cells} if gateway in self._trees else set()
+            )
+            report, self._trees[gateway] = tree.links, (tree, now_s)
+            for cell in tree.cells:
+                if cell.relay not in listed or not self._is_served_elsewhere(cell.relay, gateway, now_s):
+                    self._sightings[cell.relay] = _Sighting(cell, gateway, now_s)
+        else:
+            report = parse_link_report(data)
+            cell = (
+                self._sightings[reporter].cell if reporter in self._sightings else CellCount(reporter, 0, 0)
+            )
+            self._sightings[reporter] = _Sighting(cell, gateway, now_s)
+        levels_db = self.links[reporter].levels_db if reporter in self.links else {}
+        levels_db |= {peer: level_db for peer, level_db in report.levels_db.items() if self._is_relay(peer)}
+        self.links[reporter] = report._replace(levels_db=levels_db)
+
+    def _is_relay(self, address: int) -> bool:
+        return self._roster.get_role(address) in ROUTER_ROLES
+
+    def _is_served_elsewhere(self, relay: int, gateway: int, now_s: float) -> bool:
+        """A gateway keeps the route to a relay that has left, until that route times out."""
+        sighting = self._sightings.get(relay)
+        if sighting is None or relay == gateway or sighting.gateway == gateway:
+            return False
+        return now_s < sighting.seen_s + _ABSENCE_TIMEOUT_S
+
+    def _list_trees(self, now_s: float) -> list[tuple[TreeReport, float]]:
+        return [(tree, at_s) for tree, at_s in self._trees.values() if now_s < at_s + _ABSENCE_TIMEOUT_S]
+
+    def read_clock(self, now_s: float) -> tuple[bytes, float] | None:
+        """Return the timebase of most gateways and its mesh time, or None without a recent report."""
+        trees = self._list_trees(now_s)
+        if not trees:
+            return None
+        timebase_id = Counter(tree.timebase_id for tree, _ in trees).most_common(1)[0][0]
+        return timebase_id, max(
+            tree.mesh_time_s + now_s - at_s for tree, at_s in trees if tree.timebase_id == timebase_id
+        )
+
+    def list_loads_per_hour(self, now_s: float) -> list[int]:
+        return [tree.load_per_hour for tree, _ in self._list_trees(now_s)]
+
+    def list_gateways(self, now_s: float) -> dict[int, int]:
+        """Return the gateway through which each relay of the survey was last reachable."""
+        return {
+            relay: sighting.gateway
+            for relay, sighting in sorted(self._sightings.items())
+            if now_s < sighting.seen_s + _ABSENCE_TIMEOUT_S and self._is_relay(relay)
+        }
+
+    def create_survey(self, now_s: float) -> Survey:
+        """Each relay of `list_gateways` must have reported its links."""
+        gateways = self.list_gateways(now_s)
+        levels_db = {
+            relay: {
+                peer: level_db for peer, level_db in self.links[relay].levels_db.items() if peer in gateways
+            }
+            for relay in gateways
+        }
+        counts = {relay: self._sightings[relay].cell.handheld_count for relay in gateways}
+        roots = frozenset(relay for relay, gateway in gateways.items() if relay == gateway)
+        return Survey(roots, levels_db, estimate_handheld_levels(levels_db, counts))
+
+    def has_cells(self, now_s: float) -> bool:
+        relays = self.list_gateways(now_s).keys() & self.links.keys()
+        return any(self.links[relay].frequency != NO_CELL for relay in relays)
+
+    def get_arrangement(self, shares: Mapping[int, RelayPlan]) -> Arrangement:
+        """Return the parents and frequencies in use, or those of the `shares` that are not confirmed yet."""
+        frequencies = {
+            relay: report.frequency for relay, report in self.links.items() if report.frequency != NO_CELL
+        }
+        parents = {
+            relay: self._sightings[relay].cell.parent for relay in frequencies.keys() & self._sightings
+        }
+        for relay, share in shares.items():
+            if share.version != self.links[relay].version and not share.is_withdrawal:
+                parents[relay], frequencies[relay] = share.parent, share.frequency
+        return Arrangement(parents, frequencies)

@@ -1,0 +1,246 @@
+"""Coordinators plan for relays that exist only as their reports, with no radio between them."""
+
+from functools import partial
+from itertools import combinations
+from random import Random
+
+import pytest
+from support.simulation import create_chain, create_scenario_document
+
+from ridgemesh.core.errors import MalformedPacketError
+from ridgemesh.node.planning.messages import (
+    NO_CELL,
+    REPORT_REQUEST,
+    CellCount,
+    LinkReport,
+    TreeReport,
+    encode_link_report,
+    encode_tree_report,
+    parse_order,
+)
+from ridgemesh.node.planning.supervisor import IDLE_TIMEOUT_S, START_NOTICE_S, PlanSupervisor
+from ridgemesh.testbed.scenario.district import create_district
+from ridgemesh.testbed.scenario.model import parse_scenario
+
+LINKS = create_chain("gateway0", "relay0", "relay1") + create_chain("gateway1", "relay1", margin_db=3)
+MESH_TIME_OFFSET_S = 5000
+
+
+class ReportingDistrict:
+    """Each relay below the first gateway answers at once, unless it is in `deaf`."""
+
+    def __init__(self, links=LINKS, load_per_hour=1200):
+        document = create_scenario_document(links=links, coordinator_count=2)
+        district = create_district(parse_scenario(document))
+        self.roster, self.addresses = district.roster, district.short_addresses
+        self.levels_db = {address: {} for name, address in self.addresses.items() if name[0] in "gr"}
+        for a, b, margin_db, _ in links:
+            self.levels_db[self.addresses[a]][self.addresses[b]] = margin_db
+            self.levels_db[self.addresses[b]][self.addresses[a]] = margin_db
+        self.gateways = [address for name, address in self.addresses.items() if name[0] == "g"]
+        self.gateways.sort(key=self.roster.get_call_sign)
+        self.relays = sorted(self.levels_db.keys() - self.gateways)
+        self.load_per_hour, self.now_s, self.timebase_id = load_per_hour, 0, b"base"
+        self.frequency_counts = dict.fromkeys(self.levels_db, 8)
+        self.handheld_counts = dict.fromkeys(self.levels_db, 15)
+        self.shares, self.orders, self.deaf, self.planners = {}, [], set(), {}
+        for address in sorted(self.addresses[f"coordinator{index}"] for index in range(2)):
+            self.start_coordinator(address)
+        self.first, self.second = self.planners
+
+    def start_coordinator(self, address):
+        self.planners[address] = PlanSupervisor(
+            self.roster, address, partial(self.deliver, address), Random(1)
+        )
+
+    def deliver(self, sender, recipient, message, now_s):
+        if recipient in self.planners:
+            self.planners[recipient].receive_message(sender, message, now_s)
+        elif recipient in self.gateways:
+            relay, order = int.from_bytes(message[:2]), message[2:]
+            self.orders.append((sender, relay, order))
+            if relay not in self.deaf:
+                if order != REPORT_REQUEST:
+                    self.shares[relay] = parse_order(order).share
+                self.send_report(relay)
+
+    def send_report(self, relay):
+        share, gateway = self.shares.get(relay), relay if relay in self.gateways else self.gateways[0]
+        frequency = share.frequency if share and not share.is_withdrawal else NO_CELL
+        links = LinkReport(
+            share.version if share else 0, self.frequency_counts[relay], frequency, self.levels_db[relay]
+        )
+        data = encode_link_report(links)
+        if relay == gateway:
+            tree = [relay, *self.relays * (relay == self.gateways[0])]
+            parents = {address: share.parent for address, share in self.shares.items()}
+            cells = [CellCount(cell, parents.get(cell, 0), self.handheld_counts[cell]) for cell in tree]
+            mesh_time_s = MESH_TIME_OFFSET_S + self.now_s
+            data = encode_tree_report(
+                TreeReport(self.timebase_id, mesh_time_s, self.load_per_hour, cells, links)
+            )
+        for planner in self.planners.values():
+            planner.receive_message(gateway, relay.to_bytes(2) + data, self.now_s)
+
+    def advance_time(self, duration_s):
+        for _ in range(duration_s):
+            self.now_s += 1
+            for gateway in self.gateways if self.now_s % 30 == 1 else ():
+                self.send_report(gateway)
+            for planner in self.planners.values():
+                planner.handle_timer(self.now_s)
+
+    def get_status(self, coordinator=None):
+        return self.planners[coordinator or self.first].get_status(self.now_s)
+
+    def list_versions(self):
+        return {share.version for share in self.shares.values()}
+
+    def get_structure(self):
+        return {relay: (share.parent, share.frequency) for relay, share in self.shares.items()}
+
+
+def create_planned_district(**options):
+    district = ReportingDistrict(**options)
+    district.advance_time(400)
+    assert district.shares.keys() == district.levels_db.keys() and len(district.list_versions()) == 1
+    return district
+
+
+def test_light_load_gets_no_plan_and_a_rise_gets_one_within_a_minute():
+    district = ReportingDistrict(load_per_hour=900)
+    district.advance_time(1800)
+    assert (district.shares, district.get_status()["state"]) == ({}, "contention")
+    district.load_per_hour = 1100
+    district.advance_time(40)
+    (effective_s,) = {share.effective_s for share in district.shares.values()}
+    assert 0 <= MESH_TIME_OFFSET_S + district.now_s + START_NOTICE_S - effective_s < 40
+    assert [cell["is_confirmed"] for cell in district.get_status()["cells"]] == [True] * 4
+
+
+def test_only_the_lowest_coordinator_plans_and_a_steady_district_gets_no_further_order():
+    district = create_planned_district()
+    assert {sender for sender, _, _ in district.orders} == {district.first}
+    assert district.get_status(district.second)["state"] == "standby"
+    district.orders.clear()
+    district.handheld_counts = {relay: 14 + relay % 3 for relay in district.levels_db}
+    district.advance_time(3600)
+    assert district.orders == []
+
+
+@pytest.mark.parametrize("is_restart", [False, True])
+def test_successor_keeps_the_parents_and_frequencies(is_restart):
+    district = create_planned_district()
+    structure, versions = district.get_structure(), district.list_versions()
+    del district.planners[district.first]
+    if is_restart:
+        district.start_coordinator(district.second)
+    district.advance_time(200)
+    assert district.get_status(district.second)["state"] == "cells"
+    assert district.get_structure() == structure and len(district.list_versions() - versions) == 1
+
+
+def test_relay_that_lost_its_share_gets_the_same_one():
+    district = create_planned_district()
+    shares, relay = dict(district.shares), district.relays[0]
+    del district.shares[relay]
+    district.send_report(relay)
+    district.advance_time(10)
+    assert district.shares == shares
+
+
+def test_unconfirmed_share_is_repeated_ever_more_slowly():
+    district = create_planned_district()
+    relay = district.relays[0]
+    del district.shares[relay]
+    district.deaf.add(relay)
+    district.send_report(relay)
+    counts = []
+    for _ in range(2):
+        district.orders.clear()
+        district.advance_time(300)
+        counts.append(len(district.orders))
+    assert counts[0] >= 6 and 1 <= counts[1] <= 3
+
+
+def test_silent_relay_blocks_the_plan_and_is_named():
+    district = ReportingDistrict()
+    district.deaf.add(district.addresses["relay1"])
+    district.advance_time(600)
+    status = district.get_status()
+    assert (district.shares, status["state"], status["unreported"]) == ({}, "surveying", ["relay1"])
+    district.deaf.clear()
+    district.advance_time(200)
+    assert len(district.shares) == 4
+
+
+def test_relay_that_cannot_use_cells_withdraws_the_plan():
+    district = create_planned_district()
+    district.frequency_counts[district.relays[0]] = 1
+    district.send_report(district.relays[0])
+    district.advance_time(700)
+    assert district.get_status()["state"] == "unsupported"
+    assert all(share.is_withdrawal for share in district.shares.values())
+
+
+def test_plan_uses_only_the_frequencies_that_every_relay_has():
+    district = ReportingDistrict()
+    district.frequency_counts[district.relays[0]] = 3
+    district.advance_time(400)
+    assert {share.frequency for share in district.shares.values()} == {0, 1, 2}
+
+
+def test_too_few_frequencies_for_a_dense_district_are_refused():
+    names = ["gateway0", "gateway1", *(f"relay{index}" for index in range(8))]
+    district = ReportingDistrict([[a, b, 12, 0] for a, b in combinations(names, 2)])
+    district.frequency_counts = dict.fromkeys(district.levels_db, 3)
+    district.advance_time(400)
+    assert (district.shares, district.get_status()["state"]) == ({}, "too_few_frequencies")
+
+
+def test_tree_of_a_failed_gateway_moves_and_keeps_its_frequencies():
+    district = create_planned_district()
+    frequencies = [district.shares[relay].frequency for relay in district.relays]
+    del district.gateways[0]
+    district.advance_time(150)
+    assert {district.shares[relay].root for relay in district.relays} == {district.addresses["gateway1"]}
+    assert [district.shares[relay].frequency for relay in district.relays] == frequencies
+
+
+def test_crowd_moves_a_relay_to_the_other_tree():
+    district = create_planned_district()
+    relay = district.addresses["relay1"]
+    assert district.shares[relay].root == district.addresses["gateway0"]
+    district.handheld_counts[district.addresses["gateway0"]] = 120
+    district.advance_time(700)
+    assert district.shares[relay].root == district.addresses["gateway1"]
+
+
+def test_plan_outlasts_a_short_pause_and_is_withdrawn_after_a_long_one():
+    district = create_planned_district()
+    district.load_per_hour = 100
+    district.advance_time(round(IDLE_TIMEOUT_S) - 60)
+    assert not any(share.is_withdrawal for share in district.shares.values())
+    district.advance_time(120)
+    assert all(share.is_withdrawal for share in district.shares.values())
+    district.load_per_hour = 1500
+    district.advance_time(240)
+    assert not any(share.is_withdrawal for share in district.shares.values())
+
+
+def test_new_timebase_gets_a_new_plan():
+    district = create_planned_district()
+    district.timebase_id = b"next"
+    district.advance_time(60)
+    assert {parse_order(order).timebase_id for _, _, order in district.orders[-4:]} == {b"next"}
+
+
+def test_truncated_reports_are_refused_and_change_nothing():
+    district = create_planned_district()
+    status, gateway = district.get_status(), district.gateways[0]
+    for reporter, size_bytes in (gateway, 3), (gateway, 12), (gateway, 16), (district.relays[0], 5):
+        with pytest.raises(MalformedPacketError):
+            district.planners[district.first].receive_message(
+                gateway, reporter.to_bytes(2) + bytes(size_bytes), 400
+            )
+    assert district.get_status() == status
