@@ -94,15 +94,19 @@ class ContentionAccess:
         self._handle_frame_end(now_s)
 
     def check_modem(self, now_s: float) -> None:
+        if now_s >= self._modem.flush_due_s:
+            self._modem.flush_frames(now_s)
         if now_s >= self._modem.timeout_s:
             self._modem.finish_frame(False)
             self._handle_frame_end(now_s)
 
     def get_timer(self) -> float:
-        if (timeout_s := self._modem.timeout_s) < math.inf:
-            return timeout_s
-        due_s = self._get_frame_due_s()
-        return self._modem.limiter.defer_timer(due_s) if self._modem.limiter else due_s
+        modem = self._modem
+        if (due_s := modem.timeout_s) == math.inf:
+            due_s = self._get_frame_due_s()
+            if modem.limiter:
+                due_s = modem.limiter.defer_timer(due_s)
+        return min(due_s, modem.flush_due_s)
 
     def get_status(self, now_s: float) -> dict[str, Any]:
         return {
@@ -117,7 +121,7 @@ class ContentionAccess:
         if (emergency_due_s := link.emergency_due_s) < due_s:
             is_expedited = self._congestion.is_expedited(True, emergency_due_s)
             due_s = emergency_due_s if is_expedited else min(due_s, max(emergency_due_s, self._gap_end_s))
-        return due_s if due_s > self._silence_end_s else self._silence_end_s
+        return max(due_s, self._silence_end_s, self._modem.flush_end_s)
 
     def send_due_frame(self, now_s: float) -> bytes | None:
         if self._modem.timeout_s < math.inf or now_s < self._get_frame_due_s():

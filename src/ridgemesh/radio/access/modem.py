@@ -4,10 +4,15 @@ Without READY, the node estimates that time from the frames that it receives. Co
 modem from transmitting, but never reach the host, so the estimate can be a minute early.
 So a frame counts as queued until a neighbor acknowledges it or a later one, or until it is old, and a sliding
 window limits such frames. journal/modem-backlog.md has the measurements.
+
+A timeout is no evidence that a frame has left, because hidden senders can keep the carrier busy without end.
+So before any timeout permits a write that could overflow the modem, the node flushes it: it turns carrier
+sense off for as long as the queued frames need. journal/bugs/modem-overflow.md has the measurements.
 """
 
 import math
 from collections.abc import Callable, Sequence
+from typing import NamedTuple
 
 from ridgemesh.core.ports import CSMA_AIRTIME_WINDOW_S, ModemPort
 from ridgemesh.crypto.roster import Role
@@ -18,6 +23,11 @@ from ridgemesh.radio.wire.frame import Frame, get_frame_id, is_update_frame
 
 _SENSE_SLOT_MARGIN_S = 0.01
 _READY_TIMEOUT_S = 15.0
+# The age at which a frame is flushed, with READY and without. A gateway's frames end its senders' retries.
+_GATEWAY_FLUSH_DELAYS_S = 4.0, 30.0
+_FLUSH_DELAYS_S = 10.0, 80.0  # Below `_READY_TIMEOUT_S` and `_CONFIRMATION_TIMEOUT_S`.
+_FLUSH_MARGIN_S = 0.5  # For the serial line, and the modem's current slot.
+_PERSISTENCE_MAX = 255
 # Each READY lets the node wait for one more that does not come, so line noise costs a single timeout.
 _READY_CREDIT_MAX = 20
 _ACCESS_DELAY_ESTIMATE_S = 0.2  # Of a clear channel, for a modem that sends no READY.
@@ -31,6 +41,12 @@ _UNCONGESTED_LEVEL = 1.0
 _CONGESTED_LEVEL = 4.0
 _UPDATE_FRAME_ID = b""  # No acknowledgement names an UPDATE frame.
 _REQUEST_LEAD_COUNT = 1  # A node asks for confirmation this many frames before the window would delay it.
+
+
+class _SentFrame(NamedTuple):
+    frame_id: bytes
+    sent_s: float
+    airtime_s: float
 
 
 class Modem:
@@ -47,9 +63,14 @@ class Modem:
         self._port = port
         self.limiter = limiter
         self._persistence: int | None = None
-        self._ready_credit = 0
+        # A LoRa modem whose access the host controls reports READY, and holds only one frame.
+        self._ready_credit = _READY_CREDIT_MAX * (
+            context.parameters.lora is not None and context.parameters.is_persistence_honored
+        )
         self._airtime_share, self._sent_s = 0.0, -math.inf
-        self._unconfirmed_frames: tuple[tuple[bytes, float], ...] = ()  # Ids and times, the newest first.
+        self._unconfirmed_frames: tuple[_SentFrame, ...] = ()  # The newest first.
+        self.flush_due_s = math.inf
+        self.flush_end_s = -math.inf  # No frame may be written before this time.
         self._estimated_end_s = math.inf
         self._congested_timeout_s = 0.0
         self._timeout_s = math.inf  # Finite while a frame is in the modem.
@@ -104,8 +125,9 @@ class Modem:
         self._estimated_end_s = min(now_s + delay_s, self._estimated_end_s) + airtime_s
         if not self._reports_ready:
             frame_id = _UPDATE_FRAME_ID if is_update_frame(frame) else get_frame_id(frame)
-            frames = (frame_id, now_s), *self._unconfirmed_frames
+            frames = _SentFrame(frame_id, now_s, airtime_s), *self._unconfirmed_frames
             self._unconfirmed_frames = frames[:_UNCONFIRMED_COUNT_MAX]
+        self.flush_due_s = min(self.flush_due_s, now_s + self._get_flush_delay_s())
         share = (congestion_level - _UNCONGESTED_LEVEL) / (_CONGESTED_LEVEL - _UNCONGESTED_LEVEL)
         timeout_s = _CONFIRMATION_TIMEOUT_S if self._context.role is Role.GATEWAY else _CONGESTED_TIMEOUT_S
         self._congested_timeout_s = 0.0 if has_emergency else timeout_s * min(max(share, 0.0), 1.0) ** 2
@@ -114,6 +136,23 @@ class Modem:
             end_s = self._deferral.compute_end_s(self._list_sent_times_s(), congestion_level, now_s)
             self._deferral_end_s = -math.inf if has_emergency else end_s
         self._port.transmit_frame(frame)
+
+    def _get_flush_delay_s(self) -> float:
+        context = self._context
+        if not context.parameters.is_persistence_honored:
+            return math.inf
+        delays_s = _GATEWAY_FLUSH_DELAYS_S if context.role is Role.GATEWAY else _FLUSH_DELAYS_S
+        return delays_s[not self._reports_ready] * context.time_scale
+
+    def flush_frames(self, now_s: float) -> None:
+        """At `flush_due_s`, turn carrier sense off until the next frame. An empty modem is unaffected."""
+        airtime_s = sum(frame.airtime_s for frame in self._list_unflushed_frames())
+        self.flush_due_s, self.flush_end_s = math.inf, now_s + _FLUSH_MARGIN_S + airtime_s
+        self._persistence = None
+        self._port.configure_access(_PERSISTENCE_MAX, 0, True)
+
+    def _list_unflushed_frames(self) -> list[_SentFrame]:
+        return [frame for frame in self._unconfirmed_frames if frame.sent_s >= self.flush_end_s]
 
     def observe_frame(self, frame: Frame, get_level: Callable[[float], float], now_s: float) -> None:
         """Apply a neighbor's `frame`. A confirmation or a lower congestion level shortens the deferral."""
@@ -129,7 +168,7 @@ class Modem:
         return bool(deferral and deferral.is_starved(self._list_sent_times_s(), level, interference, now_s))
 
     def _list_sent_times_s(self) -> list[float]:
-        return [sent_s for _, sent_s in self._unconfirmed_frames]
+        return [frame.sent_s for frame in self._unconfirmed_frames]
 
     def record_reception(self, airtime_s: float) -> None:
         """Without READY, allow for the time in which a received frame kept the modem from transmitting."""
@@ -139,19 +178,21 @@ class Modem:
 
     def confirm_frames(self, acks: Sequence[bytes], now_s: float) -> None:
         """Note that this node's frames with ids in `acks`, and all earlier ones, have left the modem."""
-        for index, (frame_id, _) in enumerate(self._unconfirmed_frames):
-            if frame_id in acks:
+        for index, frame in enumerate(self._unconfirmed_frames):
+            if frame.frame_id in acks:
                 self._remove_frames(index, now_s)
                 return
 
     def confirm_update_frame(self, now_s: float) -> None:
         """Note that a neighbor has answered an UPDATE frame. It names none, so assume the oldest."""
         frames = self._unconfirmed_frames
-        if indexes := [index for index, (frame_id, _) in enumerate(frames) if frame_id == _UPDATE_FRAME_ID]:
+        if indexes := [index for index, frame in enumerate(frames) if frame.frame_id == _UPDATE_FRAME_ID]:
             self._remove_frames(indexes[-1], now_s)
 
     def _remove_frames(self, newest_index: int, now_s: float) -> None:
         self._unconfirmed_frames = self._unconfirmed_frames[:newest_index]
+        sent_s = min((frame.sent_s for frame in self._list_unflushed_frames()), default=math.inf)
+        self.flush_due_s = sent_s + self._get_flush_delay_s()
         if newest_index == 0 and self._timeout_s < math.inf:
             self._estimated_end_s = now_s
         self._update_timeout()
@@ -167,7 +208,7 @@ class Modem:
         therefore passes, and the wait for a full window is spread over its frames.
         """
         end_s = -math.inf
-        for count, (_, sent_s) in enumerate(self._unconfirmed_frames, 1 + extra_count):
+        for count, (_, sent_s, _) in enumerate(self._unconfirmed_frames, 1 + extra_count):
             share = (count - _UNCONFIRMED_FREE_COUNT) / (_UNCONFIRMED_COUNT_MAX - _UNCONFIRMED_FREE_COUNT)
             share = min(max(share, 0), 1)
             span_s = max(_CONFIRMATION_TIMEOUT_S * share**4, congested_timeout_s * share**2)
@@ -178,6 +219,7 @@ class Modem:
         """Handle READY, or the end of the wait for it."""
         self._timeout_s = self._estimated_end_s = math.inf
         if is_reported:
-            self._ready_credit, self._unconfirmed_frames = min(self._ready_credit + 1, _READY_CREDIT_MAX), ()
+            self._ready_credit = min(self._ready_credit + 1, _READY_CREDIT_MAX)
+            self._unconfirmed_frames, self.flush_due_s = (), math.inf
         elif self._ready_credit:
             self._ready_credit -= 1
