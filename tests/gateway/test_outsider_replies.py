@@ -6,6 +6,7 @@ import pytest
 from support.gateway_rig import create_attached_rig
 from support.mentions import open_link, request_path, send_data
 
+from ridgemesh.backbone.announce import create_announce
 from ridgemesh.backbone.packet import BackbonePacket, Context, DestinationType, PacketType
 from ridgemesh.core import payloads
 from ridgemesh.core.arena import Arena
@@ -158,3 +159,21 @@ def test_burst_of_forged_proofs_leaves_airtime_for_the_real_one():
     assert sum(len(gateway.inject_packet(packet)) for packet in forgeries) == 9
     rig.advance_time(6)
     assert gateway.inject_packet(proof)
+
+
+@pytest.mark.parametrize("has_restarted", [False, True])
+@pytest.mark.parametrize("has_written", [False, True])
+def test_answer_to_a_sender_lookup_is_admitted_for_30_minutes(has_written, has_restarted):
+    """An uplink outage can delay the answer. The entry ends with it, unless the handheld has written too."""
+    rig, gateway, handheld = create_attached_rig(gateway_count=1)
+    stranger = generate_identity(rig.random)
+    gateway.deliver_payload(handheld, payloads.SenderLookup(stranger.address))
+    if has_written:
+        send_data(gateway, handheld, stranger)
+    for _ in range(6):  # Each tick takes 301 s.
+        gateway.boundary.whitelist.advance_tick(gateway.now_s)
+    if has_restarted:
+        gateway.start_node()
+        rig.advance_time(12)
+    assert gateway.inject_packet(create_announce(stranger, 1).to_packet(is_path_response=True))
+    assert gateway.get_entry_counts()[1] == has_written

@@ -21,7 +21,7 @@ from ridgemesh.crypto.identity import compute_address
 from ridgemesh.crypto.roster import Role
 from ridgemesh.crypto.token import truncate_mac
 from ridgemesh.gateway.forwarding.limiter import Limit
-from ridgemesh.gateway.forwarding.outbound import SENDER_LOOKUP_TICKS, list_requester_keys
+from ridgemesh.gateway.forwarding.outbound import list_requester_keys
 from ridgemesh.gateway.forwarding.retries import TOKEN_BODY_SIZES
 from ridgemesh.gateway.forwarding.untagged import TrafficClass, UntaggedAirtime
 from ridgemesh.gateway.paths.state_machine import ANNOUNCE_HOP_COUNT, PathStateMachine
@@ -126,7 +126,7 @@ class InboundForwarder:
                 self.airtime.record_path_response(
                     payloads.create_inbound_packet(entry.handheld, response), now_s
                 )
-                is_contact = key == packet.destination and entry.lifetime_ticks > SENDER_LOOKUP_TICKS
+                is_contact = key == packet.destination and not entry.ends_with_answer
                 self._cache.record_announce(announce.address, bool(announce.ratchet))
                 lifetime_ticks = entry.lifetime_ticks if is_contact else 0
                 self._whitelist.update_entry(EntryKind.REMOTE, key, ReplyEntry(lifetime_ticks), now_s)

@@ -30,8 +30,6 @@ from ridgemesh.gateway.whitelist.tables import STORAGE_RETRY_S, Mention, Mention
 from ridgemesh.radio.translation import create_backbone_packet, create_link_packet
 from ridgemesh.radio.wire.addresses import parse_addresses
 
-SENDER_LOOKUP_TICKS = 2  # At least 301 s, and the handheld's retry is an ordinary path request.
-
 _PATH_REQUESTER_COUNT_MAX = 4
 # At least 900 s. By then a handheld has sent on an accepted link, which renews it, or has discarded it.
 _ACCEPTED_LINK_TICKS = 4
@@ -320,7 +318,7 @@ class OutboundForwarder:
                 recipient = self._channel.roster.get_member(packet.destination)
                 return [self._create_remote_mention(recipient.address)] if recipient else []
             case payloads.SenderLookup(address) if not self._whitelist.get_reply(EntryKind.REMOTE, address):
-                return [Mention(EntryKind.REMOTE, address, ReplyEntry(SENDER_LOOKUP_TICKS, packet.source))]
+                return [Mention(EntryKind.REMOTE, address, ReplyEntry.create_sender_lookup(packet.source))]
             case payloads.PathRequest(address):
                 key = self._find_requester_key(address, packet.source)
                 mentions = [self._create_remote_mention(address)] if key != address else []
@@ -349,8 +347,7 @@ class OutboundForwarder:
 
     def _create_remote_mention(self, address: bytes) -> Mention:
         entry = self._whitelist.get_reply(EntryKind.REMOTE, address) or ReplyEntry()
-        entry.lifetime_ticks = REPLY_LIFETIME_TICKS
-        return Mention(EntryKind.REMOTE, address, entry)
+        return Mention(EntryKind.REMOTE, address, ReplyEntry(REPLY_LIFETIME_TICKS, entry.handheld))
 
     def _find_requester_key(self, address: bytes, source: int) -> bytes:
         """Replace the oldest request if all keys are taken. A handheld that still waits asks again."""

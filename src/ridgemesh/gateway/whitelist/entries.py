@@ -47,7 +47,7 @@ class ValueLayout(NamedTuple):
 
 LAYOUTS = (  # Indexed by EntryKind.
     ValueLayout(39, LOCAL_LIFETIME_TICKS, 16),
-    ValueLayout(4, REPLY_LIFETIME_TICKS, 13),  # In memory, PENDING_REQUEST_FLAG replaces the attributes.
+    ValueLayout(4, REPLY_LIFETIME_TICKS, 14),  # In memory, PENDING_REQUEST_FLAG replaces the attributes.
     ValueLayout(18, REPLY_LIFETIME_TICKS, 13),
     ValueLayout(18, REPLY_LIFETIME_TICKS, 14),
 )
@@ -119,5 +119,14 @@ class ReplyEntry(_BitFields):
 
     lifetime_ticks: int = 0
     handheld: int = 0  # For a remote address, 0 unless a path request is pending.
-    is_initiator: bool = False  # Links only: the handheld opened it.
+    is_initiator: bool = False  # For a link, the handheld opened it. See also `ends_with_answer`.
     is_answered: bool = False  # Proofs only; volatile.
+
+    @classmethod
+    def create_sender_lookup(cls, handheld: int) -> Self:
+        return cls(REPLY_LIFETIME_TICKS, handheld, True)
+
+    @property
+    def ends_with_answer(self) -> bool:
+        """Whether only a `SenderLookup` has named this remote address. It uses the bit of `is_initiator`."""
+        return self.is_initiator

@@ -111,7 +111,7 @@ class Whitelist:
         self.storage_error_count = 0
         self.has_flash_failed = False  # Flash may lack entries until a tick has written them all.
         self.needs_replica = False  # The last new entries are in memory without being on flash.
-        self._unstored_request = b"", 0  # The key and handheld of the last path request that flash lacks.
+        self._unstored_request = b"", 0  # The key and attributes of the last path request that flash lacks.
         self.restored_claim_count = 0  # Handhelds that a stored record, and not the radio, has attached.
         self._journal = journal
         self._own_short_address = own_short_address
@@ -302,15 +302,15 @@ class Whitelist:
         """Replace `PENDING_REQUEST_FLAG` in a remote address's `value` by the requester in the journal."""
         if kind != EntryKind.REMOTE or not value & PENDING_REQUEST_FLAG:
             return value
-        entry = ReplyEntry(value & REPLY_LIFETIME_TICKS)
+        attributes = 0
         if key == self._unstored_request[0]:
-            entry.handheld = self._unstored_request[1]
-            return entry.encode()
-        try:
-            entry.handheld = self._journal.read_own_attributes(kind, key)
-        except StorageError:
-            self.storage_error_count += 1
-        return entry.encode()
+            attributes = self._unstored_request[1]
+        else:
+            try:
+                attributes = self._journal.read_own_attributes(kind, key)
+            except StorageError:
+                self.storage_error_count += 1
+        return LAYOUTS[kind].create_value(Record(kind, key, value & REPLY_LIFETIME_TICKS, attributes))
 
     def _store_value(self, kind: int, key: bytes, value: int) -> None:
         if kind == EntryKind.REMOTE and value > REPLY_LIFETIME_TICKS:
