@@ -1,10 +1,12 @@
 """P5 while the radio queue fills: who waits, who is told to retry, and which rows the queue borrows."""
 
 from random import Random
+from unittest.mock import patch
 
 import pytest
 from support.gateway_rig import COORDINATOR, create_attached_rig
 from support.mentions import send_data
+from support.radio_mesh import create_settled_mesh
 
 from ridgemesh.backbone.packet import BackbonePacket, PacketType
 from ridgemesh.core import payloads
@@ -31,6 +33,35 @@ def test_deferred_message_stays_with_its_sender_until_there_is_room():
     gateway.queued_bytes = 0
     rig.advance_time(31)
     assert gateway.list_messages() == [b"order"] and not dispatcher.is_waiting(packet)
+
+
+@pytest.mark.parametrize(("queued_bytes", "is_deferred"), [(600, True), (300, False)])
+def test_starved_gateway_defers_routine_replies_behind_a_backlog(queued_bytes, is_deferred):
+    rig, gateway, handheld = create_attached_rig()
+    gateway.queued_bytes, gateway.is_starved = queued_bytes, True
+    for payload, is_emergency in (b"routine", False), (b"emergency", True):
+        packet = Packet(PacketKind.MESSAGE, COORDINATOR, handheld, payload, is_emergency)
+        rig.coordinator.transport.dispatcher.send_packet(packet, rig.now_s)
+    rig.advance_time(60)
+    assert gateway.list_messages() == [b"routine"] * (not is_deferred) + [b"emergency"]
+    gateway.is_starved = False
+    rig.advance_time(30)
+    assert sorted(gateway.list_messages()) == [b"emergency", b"routine"]
+
+
+def test_gateway_is_starved_while_its_replies_wait_for_over_two_minutes():
+    mesh = create_settled_mesh(" ".join(f"g0-h{index}" for index in range(1, 6)), loss=0)
+    gateway = mesh["g0"]
+    with patch.object(gateway.modem, "_is_channel_busy", return_value=True):
+        for index in range(18):
+            gateway.send_payload(mesh[f"h{1 + index % 5}"].short_address, index.to_bytes(90))
+        with patch.object(gateway, "handle_ready"):  # Each frame then takes the whole timeout.
+            mesh.advance_time(100)
+            assert not gateway.radio.is_starved
+            mesh.advance_time(50)
+            assert gateway.radio.is_starved
+    mesh.advance_time(120)
+    assert not gateway.radio.is_starved
 
 
 def test_reply_stays_with_its_sender_if_the_duty_cycle_cannot_drain_the_backlog(monkeypatch):

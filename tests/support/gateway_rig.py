@@ -135,6 +135,7 @@ class Gateway(HubClient):
     queue_capacity_bytes = 15_000
     is_new_root = False
     is_dense = False
+    is_starved = False
     busy_share = 0.0
     is_queue_stalled = False  # Otherwise only proofs count as waiting.
 

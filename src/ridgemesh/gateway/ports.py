@@ -27,6 +27,10 @@ class RadioPort(Protocol):
         """The share of time in which the gateway's channel has lately been in use."""
 
     @property
+    def is_starved(self) -> bool:
+        """Whether the last frame left a reply in the queue that has waited two minutes for its first one."""
+
+    @property
     def queued_bytes(self) -> int: ...
 
     @property

@@ -29,6 +29,7 @@ from ridgemesh.radio.access.interface import ChannelAccess, RadioParts
 from ridgemesh.radio.clock import MeshClock, compute_time_scale
 from ridgemesh.radio.context import RadioContext
 from ridgemesh.radio.fragments import fragment_packet, list_outsider_packets
+from ridgemesh.radio.link.builder import has_starved_reply
 from ridgemesh.radio.link.layer import LinkLayer
 from ridgemesh.radio.link.queue import EntryState, QueueEntry, compute_digest
 from ridgemesh.radio.routing.forwarder import Forwarder
@@ -114,6 +115,7 @@ class RadioNetwork:
         self._parent = 0
         self._addressed_s = -math.inf
         self._uplink_emergency_s = -math.inf  # When a gateway last took an emergency for command.
+        self.is_starved = False  # Of a gateway: `has_starved_reply` after its last frame.
         self.route_change_count = 0  # Of a handheld. It includes each restart of its gateway.
 
     def set_district_keys(self, district_keys: Sequence[bytes]) -> None:
@@ -478,8 +480,10 @@ class RadioNetwork:
         for packet in packets:
             self._forwarder.send_packets([packet], True, now_s)
             self._follow_route(now_s)
-        if (data := self._access.send_due_frame(now_s)) and self._observe_frame:
-            self._observe_frame(data, now_s)
+        if (data := self._access.send_due_frame(now_s)) and self._context.role is Role.GATEWAY:
+            self.is_starved = has_starved_reply(self._context, self._link, now_s)
+            if self._observe_frame:
+                self._observe_frame(data, now_s)
 
     def list_neighbors(self, now_s: float) -> list[dict[str, Any]]:
         return [

@@ -14,11 +14,10 @@ from zlib import crc32
 
 from ridgemesh.core.arena import Arena
 from ridgemesh.core.ports import RadioParameters
-from ridgemesh.core.radio_packet import Packet, PacketKind
+from ridgemesh.core.radio_packet import PROBE_BYTES_MAX, Packet, PacketKind
 from ridgemesh.gateway.peers.attachments import CONGESTED_BACKLOG_BYTES, Attachments
 from ridgemesh.gateway.peers.messages import RETRY_DELAY_MAX_S
 from ridgemesh.radio.fragments import is_outsider_content
-from ridgemesh.radio.link.builder import PROBE_BYTES_MAX
 from ridgemesh.radio.wire.proofs import list_recipients
 
 _MESSAGE_KINDS = (PacketKind.MESSAGE, PacketKind.FRAGMENT)
@@ -48,6 +47,9 @@ class RadioBacklog:
         if packet.is_emergency:
             return False
         radio = self._attachments.radio
+        # The limits in bytes assume a drain rate that a congested channel does not give.
+        if radio.is_starved and self._parameters.allows_overtaking and self._has_long_member_backlog():
+            return True
         packets: Iterable[Packet] = radio.list_waiting_packets()
         if self._parameters.allows_overtaking:
             packets = filterfalse(is_outsider_content, packets)
@@ -67,6 +69,10 @@ class RadioBacklog:
             if other.kind in _MESSAGE_KINDS and _classify_message(other) == _classify_message(packet)
         )
         return waiting_bytes >= _CLASS_BACKLOG_BYTES
+
+    def _has_long_member_backlog(self) -> bool:
+        radio = self._attachments.radio
+        return radio.queued_bytes - radio.queued_outsider_bytes > _CLASS_BACKLOG_BYTES
 
     def must_defer_lookup(self) -> bool:
         """Return whether a path response, which cannot be refused, would wait too long for the duty cycle."""

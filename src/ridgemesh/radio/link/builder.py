@@ -2,7 +2,7 @@
 
 import math
 
-from ridgemesh.core.radio_packet import PacketKind
+from ridgemesh.core.radio_packet import PROBE_BYTES_MAX, PacketKind
 from ridgemesh.radio.context import RadioContext
 from ridgemesh.radio.fragments import is_link_fragment, is_lookup_part, is_outsider_content
 from ridgemesh.radio.link.layer import LinkLayer, needs_ack, rank_entry
@@ -13,12 +13,19 @@ _PAYLOAD_BYTES_MAX = 140  # A longer frame saves little, and a hidden node is mo
 _FIRMWARE_PAYLOAD_BYTES_MAX = 210  # With a firmware's own CSMA, each frame also costs a long wait.
 _OVERDUE_AGE_S = 60.0
 _STARVED_AGE_S = 120.0  # The node gets too few frames, usually because of its duty cycle.
-PROBE_BYTES_MAX = 2  # A gateway's own requests for an announce or a health report. No reply is that short.
 
 
 def _is_starved(context: RadioContext, entry: QueueEntry, now_s: float) -> bool:
     age_max_s = _STARVED_AGE_S * context.time_scale
     return entry.is_unsent_downward and compute_age_s(entry.queued_stamp, now_s) > age_max_s
+
+
+def has_starved_reply(context: RadioContext, link: LinkLayer, now_s: float) -> bool:
+    """Return whether a routable packet, other than a probe, has long awaited its first transmission."""
+    return any(
+        entry.payload_bytes > PROBE_BYTES_MAX and _is_starved(context, entry, now_s)
+        for entry in link.list_sendable_entries(now_s)
+    )
 
 
 def measure_starved_bytes(context: RadioContext, link: LinkLayer, now_s: float) -> int:
