@@ -57,6 +57,7 @@ def draw_frame(draw, direction, hop_count_max=4):
         advertisement=draw(advertisements),
         sequence=draw(st.integers(0, SEQUENCE_MODULUS - 1)),
         beacon=draw(st.none() | beacons),
+        admission_level=draw(st.integers(0, 255)) / 16,
     )
 
 

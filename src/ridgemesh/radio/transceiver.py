@@ -104,7 +104,14 @@ class Transceiver:
         return frame
 
     def build_frame(
-        self, limit_bytes: int, congestion_level: float, needs_confirmation: bool, now_s: float
+        self,
+        limit_bytes: int,
+        congestion_level: float,
+        needs_confirmation: bool,
+        now_s: float,
+        *,
+        admission_level: float = 0.0,
+        takes_packets: bool = True,
     ) -> tuple[bytes, Frame]:
         """Return the next frame and its fields. Its packets are then in the modem."""
         router, link = self._router, self._link
@@ -118,12 +125,13 @@ class Transceiver:
         else:
             frame = frame._replace(
                 advertisement=router.create_advertisement(congestion_level, now_s),
+                admission_level=admission_level,
                 sequence=self.sent_count % SEQUENCE_MODULUS,
                 beacon=self.create_due_beacon(now_s),
             )
         frame = self._trim_frame(frame, limit_bytes, now_s)
         free_bytes = limit_bytes - len(encode_frame(frame)) - _RESERVED_BYTES - TAG_BYTES
-        entries = select_entries(self._context, link, free_bytes, now_s)
+        entries = select_entries(self._context, link, free_bytes, now_s) if takes_packets else []
         frame = frame._replace(
             hops=list(map(link.queue.read_hop, entries)),
             is_retry=any(entry.attempt_count for entry in entries),

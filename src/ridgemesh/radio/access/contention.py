@@ -236,7 +236,7 @@ class ContentionAccess:
         self._is_parent_full = is_full
         pause_s = self._context.draw_delay_s(_FULL_PAUSE_S, 2 * _FULL_PAUSE_S) if is_full else 0.0
         pause_s += self._context.random.uniform(0, self._congestion.get_window_s(now_s))
-        self._link.pause_messages(pause_s, now_s)
+        self._link.pause_packets(now_s + pause_s, -math.inf, now_s)
 
     def _extend_silence(self, frame: Frame, now_s: float) -> None:
         context = self._context

@@ -23,7 +23,7 @@ from ridgemesh.core.radio_packet import NEARBY_ADDRESS, Packet, PacketKind
 from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.broadcast import is_broadcast_part
 from ridgemesh.radio.context import RadioContext
-from ridgemesh.radio.fragments import find_link_prefix, is_link_fragment
+from ridgemesh.radio.fragments import find_link_prefix, is_link_fragment, is_lookup_part
 from ridgemesh.radio.link.feedback import ACK_LIFETIME_S, INDICATION_COPY_COUNT, Feedback, create_indication
 from ridgemesh.radio.link.queue import (
     AWAITS_PROOF_FLAG,
@@ -49,6 +49,7 @@ _FORWARDED_LIFETIME_S = 300.0
 _OWN_LIFETIME_S = 900.0
 _RETENTION_S = 150.0
 _NEW_MESSAGE_KINDS = PacketKind.MESSAGE, PacketKind.FRAGMENT, PacketKind.OUTSIDER_DATA
+_CONTROL_KINDS = PacketKind.ATTACH, PacketKind.GATEWAY_CONTROL, PacketKind.HEALTH
 _PROOF_COPY_COUNT_MAX = 4
 _RESENT_PROOF_COUNT = 2
 _PROOF_LEAD_S = 20.0  # A proof precedes its message at a relay if a gateway overheard an earlier attempt.
@@ -155,6 +156,7 @@ class LinkLayer:
         # The sender, sequence and time of the last proof or indication.
         self._answered_frame = 0, 0, -math.inf
         self._message_pause_end_s = -math.inf  # No new message goes to a relay before this time.
+        self._control_pause_end_s = -math.inf  # Likewise for updates, announces and health reports.
         self._updated_s = 0.0
         self.acknowledged_s = -math.inf
         self.retransmission_count = self.drop_count = 0
@@ -247,12 +249,15 @@ class LinkLayer:
             not in handshakes
         ]
 
-    def pause_messages(self, duration_s: float, now_s: float) -> None:
-        """Send no new message to a relay for `duration_s`. This replaces an earlier pause."""
-        self._message_pause_end_s = now_s + duration_s
+    def pause_packets(self, message_end_s: float, control_end_s: float, now_s: float) -> None:
+        """Hold upward routine messages and control packets until these times, which replace earlier ones."""
+        self._message_pause_end_s, self._control_pause_end_s = message_end_s, control_end_s
         self.update_timers(now_s)
 
     def _get_pause_end_s(self, entry: QueueEntry, next_hop: int) -> float:
+        if entry.kind in _CONTROL_KINDS and entry.is_upward and self._control_pause_end_s > -math.inf:
+            is_urgent = entry.is_emergency or is_lookup_part(self.queue.read_packet(entry))
+            return -math.inf if is_urgent else self._control_pause_end_s
         if self._message_pause_end_s == -math.inf:  # Spares every timer update a copy of each payload.
             return -math.inf
         is_paused = entry.is_upward and is_new_message(self.queue.read_packet(entry))

@@ -61,6 +61,7 @@ _HEADER_TYPE_MASK = 0x07
 # The first byte of an item.
 _FEEDBACK_ITEM = 0xC0  # With counts of acknowledgements and indications. If both are 0, a beacon follows.
 _FEEDBACK_COUNT_MAX = 7
+_ADMISSION_STEPS_PER_LEVEL = 16  # A body of one byte is that level, and not a beacon.
 _EMERGENCY_FLAG = 0x08
 _RELAY_FLAG = 0x04
 # A packet's peer is the destination of an upward packet, and the source of a downward one.
@@ -113,6 +114,7 @@ class Frame(NamedTuple):
     update: bytes | None = None
     frame_id: bytes = b""
     header: RelayHeader | SlotHeader | None = None  # Only in scheduled cells.
+    admission_level: float = 0.0  # From a relay whose channel is saturated.
 
     @property
     def is_for_nearby(self) -> bool:
@@ -165,6 +167,8 @@ def encode_frame(frame: Frame) -> bytes:
     if frame.beacon:
         body = encode_beacon(frame.beacon)
         parts += bytes((_FEEDBACK_ITEM, len(body))), body
+    if frame.admission_level:
+        parts.append(bytes((_FEEDBACK_ITEM, 1, round(frame.admission_level * _ADMISSION_STEPS_PER_LEVEL))))
     for index in range(0, max(len(frame.acks), len(frame.indications)), _FEEDBACK_COUNT_MAX):
         end = index + _FEEDBACK_COUNT_MAX
         acks, indications = frame.acks[index:end], frame.indications[index:end]
@@ -279,7 +283,10 @@ def _parse_items(frame: Frame, body: bytes, offset: int, next_hop: int, directio
     while offset < len(body):
         if (item := body[offset]) == _FEEDBACK_ITEM:
             start, offset = offset + 2, offset + 2 + body[offset + 1]
-            beacon = parse_beacon(body[start:offset])
+            if offset == start + 1:
+                frame = frame._replace(admission_level=body[start] / _ADMISSION_STEPS_PER_LEVEL)
+            else:
+                beacon = parse_beacon(body[start:offset])
         elif item > _FEEDBACK_ITEM:
             start = offset + 1 + (item >> 3 & _FEEDBACK_COUNT_MAX) * ACK_BYTES
             acks += (body[index : index + ACK_BYTES] for index in range(offset + 1, start, ACK_BYTES))
