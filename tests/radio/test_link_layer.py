@@ -1,6 +1,7 @@
 """Expiry, retransmission and acknowledgement of the packets in a relay's queue."""
 
 import math
+from dataclasses import replace
 from unittest.mock import Mock
 
 import pytest
@@ -8,6 +9,7 @@ from support.radio_context import FIRST_HANDHELD, FIRST_RELAY, LOADED_ROUTE, cre
 
 from ridgemesh.backbone.packet import Context
 from ridgemesh.core.payloads import PREFIX_BYTES, LinkData, create_outbound_packet
+from ridgemesh.core.ports import RadioParameters
 from ridgemesh.core.radio_packet import Packet, PacketKind
 from ridgemesh.radio.access.congestion import CongestionControl
 from ridgemesh.radio.fragments import fragment_packet
@@ -88,6 +90,14 @@ def test_starved_node_sends_a_reply_first_and_its_probes_in_the_same_frame(now_s
         enqueue_packet(link, packet, queued_s)
     entries = select_entries(create_context(FIRST_RELAY), link, 200, now_s)
     assert list(map(link.queue.read_packet, entries)) == [packets[index] for index in expected_indexes]
+
+
+def test_old_reply_precedes_an_older_probe_under_a_low_duty_cycle():
+    link = create_link(next_hop=0)
+    enqueue_packet(link, Packet(PacketKind.GATEWAY_CONTROL, 0, MESSAGE.destination + 1, b"ab"))
+    enqueue_packet(link, MESSAGE, 10)
+    context = replace(create_context(FIRST_RELAY), parameters=RadioParameters(duty_cycle_percent=1))
+    assert list(map(link.queue.read_packet, select_entries(context, link, 200, 110))) == [MESSAGE]
 
 
 def test_retries_do_not_starve_a_downward_packet_whose_sender_repeats_it():

@@ -49,6 +49,7 @@ def _rank_with_age(
     So does the first transmission of an outsider's proof or a path response, for which an outbox waits.
     The retry of an outsider's fragment keeps its turn, or later fragments evict the rest from reassembly.
     Starved probes follow all other old packets, because there can be one for each handheld.
+    So do all old probes under a low duty cycle, where the next frame is minutes away.
     """
     age_max_s = _OVERDUE_AGE_S * context.time_scale
     is_downward_fragment = entry.kind == PacketKind.FRAGMENT and not entry.is_upward
@@ -68,7 +69,9 @@ def _rank_with_age(
         and is_outsider_content(link.queue.read_packet(entry))
     )
     if is_aging and (age_s := compute_age_s(entry.queued_stamp, now_s)) > age_max_s:
-        is_last = entry.payload_bytes <= PROBE_BYTES_MAX and _is_starved(context, entry, now_s)
+        is_last = entry.payload_bytes <= PROBE_BYTES_MAX and (
+            _is_starved(context, entry, now_s) or not context.parameters.allows_overtaking
+        )
         return min(rank_entry(entry), 1), -age_max_s if is_last else -age_s
     return rank_entry(entry), 0.0
 
