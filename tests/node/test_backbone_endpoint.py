@@ -151,7 +151,7 @@ def test_ratchet_is_used_and_the_proven_token_mode_is_remembered(backbone):
     backbone.advance_time(1)
     announce = create_announce(client, 1, ratchet=ratchet.public_key[:32]).to_packet()
     coordinator.inject_packet(announce)
-    backbone.advance_time(70)
+    backbone.advance_time(60)  # The first retry has jitter, and can come after 67 s.
     packet_hash = coordinator.list_packets(client.address)[1].compute_hash()
     coordinator.inject_packet(create_proof(packet_hash, ratchet.sign(packet_hash)))
     assert coordinator.events == []

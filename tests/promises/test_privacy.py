@@ -5,7 +5,8 @@ from dataclasses import replace
 import pytest
 from support.simulation import create_simulation
 
-from ridgemesh.backbone.packet import PacketType
+from ridgemesh.backbone.framing import FrameSplitter
+from ridgemesh.backbone.packet import PacketType, parse_packet
 from ridgemesh.core.errors import InputError
 from ridgemesh.node.config_file import parse_config
 from ridgemesh.node.factory import create_node
@@ -17,12 +18,25 @@ def record_uplink_packets(simulation):
     return packets
 
 
+def record_hub_input(simulation):
+    """Collect what every node sends to the hub, which includes all that the hub could pass on."""
+    packets, hub = [], simulation.runner.backbone.hub
+    receive_bytes = hub.receive_bytes
+
+    def record_bytes(connection_id, data, now_s):
+        packets.extend(map(parse_packet, FrameSplitter().split_packets(data)))
+        receive_bytes(connection_id, data, now_s)
+
+    hub.receive_bytes = record_bytes
+    return packets
+
+
 @pytest.mark.parametrize("options", [{}, {"is_call_sign_public": True}])
 def test_call_sign_is_announced_only_after_opting_in(options):
     simulation = create_simulation(
         startup_s=0, node_factory=lambda context, now_s: create_node(replace(context, **options), now_s)
     )
-    packets = record_uplink_packets(simulation)
+    packets = record_hub_input(simulation)
     simulation.advance_time(300)
     announces = {packet.destination for packet in packets if packet.packet_type is PacketType.ANNOUNCE}
     for node in simulation.handhelds + simulation.coordinators:
