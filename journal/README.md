@@ -6,7 +6,7 @@ Each file records one design decision: the problem, the options with their numbe
 | Decision | Entries |
 | --- | --- |
 | What to measure, and how | [baseline](baseline.md), [field-model](field-model.md), [simulator-speed](simulator-speed.md), [process-cluster](process-cluster.md), [promise-checker](promise-checker.md), [region](region.md), [fuzzing](fuzzing.md) |
-| Formats and code | [formats](formats.md), [code-structure](code-structure.md), [validation-and-http](validation-and-http.md), [text-compression](text-compression.md) |
+| Formats and code | [formats](formats.md), [releases](releases.md), [code-structure](code-structure.md), [validation-and-http](validation-and-http.md), [text-compression](text-compression.md) |
 | Channel access on one frequency | [contention](contention.md), [contention-model](contention-model.md), [contention-recovery](contention-recovery.md), [busy-channel](busy-channel.md), [emergency-latency](emergency-latency.md), [bursts-and-large-trees](bursts-and-large-trees.md), [starved-links](starved-links.md), [dense-stability](dense-stability.md), [dense-turns](dense-turns.md), [capacity-cost-of-0-5-0](capacity-cost-of-0-5-0.md) |
 | Schedules on one frequency, which lost | [channel-schedule](channel-schedule.md), [field-schedule](field-schedule.md), [schedule-repair](schedule-repair.md), [schedule-robustness](schedule-robustness.md), [direct-slots](direct-slots.md), [study-on-demand-grants](study-on-demand-grants.md), [study-slot-reservation](study-slot-reservation.md), [earlier-runs](earlier-runs.md) |
 | Routing | [radio-routing](radio-routing.md), [field-routing](field-routing.md), [routing-headroom](routing-headroom.md), [peer-time](peer-time.md), [radio-replay-protection](radio-replay-protection.md) |
@@ -17,5 +17,5 @@ Each file records one design decision: the problem, the options with their numbe
 | Envelopes, proofs and storage | [member-envelope](member-envelope.md), [aggregate-proofs](aggregate-proofs.md), [shared-proofs](shared-proofs.md), [end-to-end-retries](end-to-end-retries.md), [order-and-clocks](order-and-clocks.md), [database-recovery](database-recovery.md) |
 | The incident | [command](command.md), [incident-log](incident-log.md), [incident-record](incident-record.md), [sos](sos.md), [notices](notices.md), [field-work](field-work.md), [group-broadcast](group-broadcast.md), [large-groups](large-groups.md), [command-regressions](command-regressions.md) |
 | Membership | [key-replacement](key-replacement.md), [forks-and-duplicates](forks-and-duplicates.md), [update-channel](update-channel.md) |
-| Operation | [diagnosis](diagnosis.md), [failure-visibility](failure-visibility.md), [first-use](first-use.md) |
+| Operation | [diagnosis](diagnosis.md), [failure-visibility](failure-visibility.md), [first-use](first-use.md), [phone-https](phone-https.md) |
 | Independent checks | [independent-check](independent-check.md), [independent-check-field](independent-check-field.md), [independent-check-contention](independent-check-contention.md), [independent-check-restructured](independent-check-restructured.md), [independent-check-storage-and-emergencies](independent-check-storage-and-emergencies.md), [independent-check-final](independent-check-final.md), [changed-tests](changed-tests.md) |

@@ -10,11 +10,16 @@ from support.processes import provision_member, wait_until
 
 from ridgemesh.core.errors import StorageError
 from ridgemesh.daemon.devices.gpsd import Fix, PositionTracker, parse_fix
+from ridgemesh.daemon.position_reports import PositionReporter
 from ridgemesh.messaging.model import Location
 from ridgemesh.node.config import TcpAddress
 
 REPORT = {"class": "TPV", "mode": 3, "time": "2020-09-13T12:26:40.000Z", "lat": 46.5, "lon": 7.25}
 REPORT_TIME_S = 1_600_000_000
+
+
+def create_tracker(*arguments):
+    return PositionTracker(TcpAddress("127.0.0.1", 1), PositionReporter(*arguments))
 
 
 def encode_report(**fields):
@@ -59,7 +64,7 @@ def test_measured_position_is_a_fix(fields):
 def replay_reports(monkeypatch, reports):
     """Return the tracker and its requests. Each of `reports` is its second and its other fields."""
     requests, now_s = [], 0
-    tracker = PositionTracker(TcpAddress("127.0.0.1", 1), "base", 1, requests.append, lambda: 0, 1800)
+    tracker = create_tracker("base", 1, requests.append, lambda: 0, 1800)
 
     async def read_line():
         nonlocal now_s
@@ -146,7 +151,7 @@ def test_report_for_an_unknown_recipient_goes_to_nobody_else(tmp_path, create_li
 
 def test_report_that_was_not_saved_is_soon_sent_to_the_same_recipient():
     send_message = Mock(side_effect=[StorageError("disk I/O error"), None])
-    tracker = PositionTracker(TcpAddress("127.0.0.1", 1), "bravo", 600, send_message, lambda: 0, 1800)
+    tracker = create_tracker("bravo", 600, send_message, lambda: 0, 1800)
     for now_s in range(60):
         tracker._handle_fix(Fix(Location(46.5, 7.25), now_s), now_s)
     requests = [call.args[0] for call in send_message.call_args_list]
@@ -159,7 +164,7 @@ def test_fix_for_an_sos_is_comparable_with_the_system_clock(monkeypatch, clock_o
     monkeypatch.setattr(time, "time", lambda: REPORT_TIME_S + clock_offset_s + age_s)
     monkeypatch.setattr(time, "monotonic", lambda: 50)  # It stops during a suspension.
     monkeypatch.setattr(time, "clock_gettime", lambda clock_id: 50 + age_s)
-    tracker = PositionTracker(TcpAddress("127.0.0.1", 1), None, 600, [].append, lambda: 0, 1800)
+    tracker = create_tracker(None, 600, [].append, lambda: 0, 1800)
     tracker._handle_fix(parse_fix(encode_report()), 50)
     assert time.time() - tracker.get_fix().time_s == age_s
 
@@ -175,8 +180,8 @@ def test_fix_for_an_sos_is_comparable_with_the_system_clock(monkeypatch, clock_o
     ],
 )
 def test_congestion_slows_reports_but_makes_nobody_overdue(interval_s, get_level, expected_times_s):
-    requests, address = [], TcpAddress("127.0.0.1", 1)
-    tracker = PositionTracker(address, "base", interval_s, requests.append, lambda: get_level(now_s), 1800)
+    requests = []
+    tracker = create_tracker("base", interval_s, requests.append, lambda: get_level(now_s), 1800)
     for now_s in range(3001):
         tracker._handle_fix(Fix(Location(46.5, 7.25), now_s), now_s)
     assert [request["fix_time_s"] for request in requests] == expected_times_s
@@ -184,7 +189,7 @@ def test_congestion_slows_reports_but_makes_nobody_overdue(interval_s, get_level
 
 def test_fix_that_waited_in_the_socket_keeps_its_age(monkeypatch):
     monkeypatch.setattr(time, "clock_gettime", lambda clock_id: now_s)
-    tracker, ages_s = PositionTracker(TcpAddress("127.0.0.1", 1), None, 600, [].append, lambda: 0, 1800), []
+    tracker, ages_s = create_tracker(None, 600, [].append, lambda: 0, 1800), []
     for fix_time_s, now_s in (0, 0), (1, 90), (2, 90), (3, 91):  # The last two intervals agree again.
         tracker._handle_fix(Fix(Location(46.5, 7.25), fix_time_s), now_s)
         ages_s.append(tracker.get_status()["fix_age_s"])
@@ -197,7 +202,7 @@ def test_fix_without_a_measurable_delay_is_as_old_as_the_pause(
     monkeypatch, fields, is_paused, expected_age_s
 ):
     requests, now_s = [], 0
-    tracker = PositionTracker(TcpAddress("127.0.0.1", 1), "base", 600, requests.append, lambda: 0, 1800)
+    tracker = create_tracker("base", 600, requests.append, lambda: 0, 1800)
     monkeypatch.setattr("ridgemesh.daemon.devices.gpsd.get_uptime_s", lambda: now_s)
     monkeypatch.setattr("ridgemesh.daemon.devices.gpsd._PAUSE_CHECK_INTERVAL_S", 0)
 
@@ -229,7 +234,7 @@ def test_fix_without_a_measurable_delay_is_as_old_as_the_pause(
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="an undated fix does not show its delay")
 def test_undated_fix_from_the_end_of_a_pause_is_current(monkeypatch):
-    tracker = PositionTracker(TcpAddress("127.0.0.1", 1), None, 600, Mock(), lambda: 0, 1800)
+    tracker = create_tracker(None, 600, Mock(), lambda: 0, 1800)
     monkeypatch.setattr("ridgemesh.daemon.devices.gpsd.get_uptime_s", lambda: 60)
     reader = Mock(at_eof=Mock(side_effect=[False] * 60 + [True]))
     reports = [encode_report(time=None, lat=46.5 + index / 1e4) for index in range(60)]  # One a second.

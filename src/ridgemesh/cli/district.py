@@ -5,7 +5,7 @@ from pathlib import Path
 
 import click
 
-from ridgemesh.node.files import read_text_file
+from ridgemesh.node.files import convert_storage_errors, read_text_file, write_private_file
 from ridgemesh.node.names import normalize_name
 from ridgemesh.provisioning.cards import CARD_PREFIX, parse_card
 from ridgemesh.provisioning.district import District, PendingMember, open_district
@@ -148,6 +148,21 @@ def install_devices(directory: Path, call_signs: list[str], is_all: bool, parent
             destination = install_node(district.layout, node_directory, parent_directory)
             click.echo(f"Moved {node_directory} to {destination}")
         _print_remaining_count(district)
+
+
+@command.command("certify")
+@_directory_argument
+@click.argument("call_sign")
+@click.option(
+    "-o", "--output", "path", default="console.pem", show_default=True, type=click.Path(path_type=Path)
+)
+def certify_console(directory: Path, call_sign: str, path: Path) -> None:
+    """Create or renew the secret file with which a device serves its console as HTTPS."""
+    if path.suffix != ".pem":  # It replaces the file, which must not be another key.
+        raise click.UsageError(f"--output is {str(path)!r}, expected a .pem file")
+    with open_district(directory) as district, convert_storage_errors(f"write {path}"):
+        write_private_file(path, district.certify_console(call_sign))
+    click.echo(f"Move {path} into the device's directory as console.pem, and restart the node.")
 
 
 @command.command("remove-secrets")

@@ -26,7 +26,7 @@ def run_daemon(directory: Path, fallback_hub: TcpAddress | None = None) -> None:
         node = load_node(directory)
         if fallback_hub and fallback_hub not in node.config.hubs:
             node = replace(node, config=replace(node.config, hubs=(*node.config.hubs, fallback_hub)))
-        if not node.config.has_cot_tls:
+        if not (node.config.has_cot_tls or node.config.https_listen):
             _import_asyncio_without_tls()
         from ridgemesh.daemon.service import serve_nodes
         from ridgemesh.daemon.tasks import run_coroutine

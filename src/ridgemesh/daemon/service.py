@@ -53,6 +53,7 @@ from ridgemesh.node.memory import measure_status
 
 # Modules that only some nodes use are imported where they are needed, to keep an idle node small.
 if TYPE_CHECKING:
+    from ridgemesh.daemon.console.https import ConsoleCertificate
     from ridgemesh.daemon.devices.gpsd import PositionTracker
     from ridgemesh.node.endpoint import EndpointNode
 
@@ -86,6 +87,7 @@ class NodeService:
         self._boot_time_s = self._driver.get_time_s()
         self._modem = create_modem(config.modem, config.radio, self._driver) if config.modem else None
         self._integrations: dict[str, Integration] = {}
+        self._certificate: ConsoleCertificate | None = None
         self._uplink = TcpUplink(config.hubs, self._driver) if config.hubs else None
 
     async def serve_forever(self, may_reopen: bool = False) -> None:
@@ -167,6 +169,13 @@ class NodeService:
         port = await _start_api_listener(server, config.api_port, port_file.read_previous_port())
         if config.listen is not None:
             await server.start_listening(config.listen.port, config.listen.host, "console.listen")
+        if config.https_listen is not None:
+            from ridgemesh.daemon.console.https import ConsoleCertificate
+
+            self._certificate = ConsoleCertificate(layout.console_certificate)
+            self._certificate.register_route(server)
+            host, https_port = config.https_listen
+            await server.start_listening(https_port, host, "console.https_listen", self._certificate.context)
         try:
             port_file.publish_port(port)
         except OSError as error:  # A full disk must not keep a relay from forwarding.
@@ -227,18 +236,20 @@ class NodeService:
         return Mailbox(cast("EndpointNode", self._driver.node), self._driver, context.roster, context.modem)
 
     def _create_integrations(self, mailbox: Mailbox) -> None:
+        from ridgemesh.daemon.position_reports import PositionReporter
+
         config = self._provisioned.config
+        self._reporter = PositionReporter(
+            config.report_to,
+            config.report_interval_s,
+            mailbox.send_position_report,
+            self._get_congestion_level,
+            config.overdue_after_s,
+        )
         if config.gpsd:
             from ridgemesh.daemon.devices.gpsd import PositionTracker
 
-            self._integrations["gpsd"] = PositionTracker(
-                config.gpsd,
-                config.report_to,
-                config.report_interval_s,
-                mailbox.send_position_report,
-                self._get_congestion_level,
-                config.overdue_after_s,
-            )
+            self._integrations["gpsd"] = PositionTracker(config.gpsd, self._reporter)
         if not (config.cot or config.caltopo_url):
             return
         from ridgemesh.daemon.feeds.caltopo_feed import CalTopoFeed
@@ -256,6 +267,7 @@ class NodeService:
             )
 
     def _register_incident_routes(self, server: HttpServer, mailbox: Mailbox, context: NodeContext) -> None:
+        from ridgemesh.daemon.api.browser_position import BrowserPosition
         from ridgemesh.daemon.api.field import FieldApi
         from ridgemesh.daemon.api.incident import IncidentApi
         from ridgemesh.daemon.api.teams import TeamApi
@@ -265,9 +277,11 @@ class NodeService:
         Console(server, self._provisioned.config, self._provisioned.layout.directory)
         tracker = cast("PositionTracker | None", self._integrations.get("gpsd"))
         assert context.endpoint and context.endpoint.host
-        incident_api = IncidentApi(
-            server, mailbox, lambda: tracker.get_fix() if tracker else None, context.endpoint.host
+        host = context.endpoint.host
+        position = BrowserPosition(
+            server, host, self._reporter, lambda: tracker.get_fix() if tracker else None
         )
+        incident_api = IncidentApi(server, mailbox, position.get_fix, host)
         TimelineApi(server, mailbox, self._provisioned.layout.database)
         FieldApi(server, mailbox, incident_api.find_own_position)
         TeamApi(server, mailbox, self._provisioned.config.overdue_after_s)
@@ -288,6 +302,8 @@ class NodeService:
                 daemon |= {"boot_id": host.get_boot_id(), "host_uptime_s": host.get_uptime_s()}
         if self._provisioned.config.listen is not None:
             daemon["console_address"] = str(self._provisioned.config.listen)
+        if self._certificate and (address := self._provisioned.config.https_listen):
+            daemon["https"] = {"port": address.port, **self._certificate.get_status()}
         if self._modem is not None:
             daemon |= self._modem.get_status()
         if self._uplink is not None:

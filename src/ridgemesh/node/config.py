@@ -47,6 +47,7 @@ class NodeConfig:
     hubs: tuple[TcpAddress, ...] = ()
     api_port: int = 0
     listen: TcpAddress | None = None
+    https_listen: TcpAddress | None = None
     tile_file: str | None = None
     tile_url: str | None = None
     tile_attribution: str | None = None

@@ -82,9 +82,9 @@ def _check_combination(document: dict[str, Any], role: Role, cot_url: str | None
             raise InputError(f"{key} does not apply to role {role.name.lower()!r}")
         if key not in document and role in setting.roles and setting.is_required:
             raise InputError(f"{key} is required for role {role.name.lower()!r}")
-    for key, prerequisite_key in PREREQUISITE_KEYS.items():
-        if document.get(key) and prerequisite_key not in document:
-            raise InputError(f"{key} requires {prerequisite_key}")
+    for key, prerequisite_keys in PREREQUISITE_KEYS.items():
+        if document.get(key) and document.keys().isdisjoint(prerequisite_keys):
+            raise InputError(f"{key} requires {' or '.join(prerequisite_keys)}")
     tls_keys = [key for key in document if key.startswith("feeds.cot_")]
     if tls_keys and cot_url and not cot_url.startswith("tls:"):
         raise InputError(f"{tls_keys[0]} requires tls:// in feeds.cot; {cot_url} is not encrypted")
@@ -101,7 +101,7 @@ def _create_config(document: dict[str, Any]) -> NodeConfig:
         raise InputError("role is missing")
     role = values["role"]
     _check_combination(document, role, values.get("cot"))
-    if role is Role.HANDHELD and "gpsd" in values:
+    if role is Role.HANDHELD and ("gpsd" in values or "https_listen" in values):
         values.setdefault("report_to", "command")
     if modem := values.get("modem"):
         values["duty_cycle_percent"] = _select_duty_cycle(modem, values.get("duty_cycle_percent"), version)
@@ -143,7 +143,7 @@ def format_config(config: NodeConfig) -> str:
         value = getattr(config.radio if name in _RADIO_FIELD_NAMES else config, name)
         if config.role not in setting.roles or (modem and modem.lora and name in _LORA_DERIVED_NAMES):
             continue
-        if name == "report_to" and config.gpsd:
+        if name == "report_to" and (config.gpsd or config.https_listen):
             value = value or ""  # An omitted setting would select the default.
         # Left unset, the limit follows a later change of the modem's frequency.
         is_unset = value is None or (

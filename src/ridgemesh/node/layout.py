@@ -18,6 +18,7 @@ class NodeLayout:
         self.authority_key = directory / "authority.pub"
         self.roster = directory / "roster.bin"
         self.announces = directory / "announces.bin"  # Optional, on a gateway.
+        self.console_certificate = directory / "console.pem"  # Optional, for HTTPS.
         self.api_token = directory / "api.token"
         # Written by the running node.
         self.api_port = directory / "api.port"

@@ -169,6 +169,13 @@ SETTINGS = (
         ENDPOINT_ROLES,
         parse_tcp_address,
     ),
+    Setting(
+        "console.https_listen",
+        _Line,
+        'Serve the console as HTTPS on this "HOST:PORT", with console.pem.',
+        MEMBER_ENDPOINT_ROLES,
+        parse_tcp_address,
+    ),
     Setting("console.tile_file", _Line, "Offline map: a raster MBTiles file.", ENDPOINT_ROLES, _parse_text),
     Setting(
         "console.tile_url", _Line, "Online map: a URL with {z}, {x} and {y}.", ENDPOINT_ROLES, _parse_tile_url
@@ -230,8 +237,8 @@ SETTINGS = (
     ),
 )
 PREREQUISITE_KEYS = {
-    "position.report_to": "position.gpsd",
-    "feeds.cot_key_file": "feeds.cot_certificate_file",
-    "feeds.caltopo_url": "feeds.caltopo_connect_key",
-    "feeds.caltopo_connect_key": "feeds.caltopo_url",
+    "position.report_to": ["position.gpsd", "console.https_listen"],
+    "feeds.cot_key_file": ["feeds.cot_certificate_file"],
+    "feeds.caltopo_url": ["feeds.caltopo_connect_key"],
+    "feeds.caltopo_connect_key": ["feeds.caltopo_url"],
 }

@@ -7,6 +7,7 @@ import unicodedata
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from copy import copy
+from functools import cached_property
 from importlib.resources import files
 from pathlib import Path
 from random import SystemRandom
@@ -43,6 +44,7 @@ from ridgemesh.node.key_files import format_key, read_key_file
 from ridgemesh.node.layout import NodeLayout
 from ridgemesh.node.names import normalize_name, resolve_address
 from ridgemesh.provisioning.airtime import check_duty_cycle
+from ridgemesh.provisioning.console_certificates import ConsoleAuthority
 from ridgemesh.provisioning.merge import MergeResult, merge_rosters
 from ridgemesh.provisioning.recipients import check_report_recipient
 from ridgemesh.provisioning.spreadsheet import RosterRow
@@ -169,6 +171,17 @@ class District:
         self._commit_roster(result.roster)
         return result
 
+    def certify_console(self, name: str) -> bytes:
+        """Return a new `console.pem` for the member `name`."""
+        member = self.resolve_member(name)
+        if member.is_revoked or member.role not in MEMBER_ENDPOINT_ROLES:
+            raise InputError(f"{member.call_sign!r} is revoked, or is no handheld or coordinator")
+        return self._console_authority.issue_certificate(member.address)
+
+    @cached_property
+    def _console_authority(self) -> ConsoleAuthority:
+        return ConsoleAuthority(self._authority)
+
     def resolve_member(self, name: str) -> Member:
         member = self.roster.find_record(resolve_address(name, self.roster))
         if member is None:
@@ -269,6 +282,9 @@ class District:
                     create_private_file(path, data)
             if member.role is Role.GATEWAY:
                 create_private_file(layout.announces, announces)
+            if configs[member.role].https_listen:
+                certificate = self._console_authority.issue_certificate(member.address)
+                create_private_file(layout.console_certificate, certificate)
         os.sync()  # One flush instead of two for each file.
         return directories
 

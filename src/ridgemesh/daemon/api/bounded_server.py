@@ -4,12 +4,15 @@ import asyncio
 import socket
 from contextlib import suppress
 from http import HTTPStatus
-from typing import Any, cast
+from typing import TYPE_CHECKING, Any, cast
 
 from microdot import Microdot, Request, Response
 
 from ridgemesh.core.errors import InputError
 from ridgemesh.daemon.schema import API_HOST, REQUEST_BODY_BYTES_MAX
+
+if TYPE_CHECKING:
+    from ssl import SSLContext
 
 CONNECTION_COUNT_MAX = 64
 REQUEST_HEAD_BYTES_MAX = 16_384
@@ -31,7 +34,8 @@ def create_error_response(status: HTTPStatus, message: str) -> Response:
 
 async def _discard_input(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
     """Closing a socket with unread input resets it, and the client then loses the response."""
-    writer.write_eof()
+    if writer.can_write_eof():
+        writer.write_eof()
     with suppress(TimeoutError):
         async with asyncio.timeout(_DISCARD_TIMEOUT_S):
             while await reader.read(REQUEST_BODY_BYTES_MAX):
@@ -60,10 +64,13 @@ class BoundedServer(Microdot):
         super().__init__()
         self._listeners: list[asyncio.Server] = []
         self._timeouts: dict[asyncio.StreamWriter, asyncio.TimerHandle] = {}
+        self._tls_contexts: dict[int, SSLContext] = {}  # By port.
         self._served_count = 0
         self._is_stopped = False
 
-    async def start_listening(self, port: int, host: str = API_HOST, setting_name: str = "api_port") -> int:
+    async def start_listening(
+        self, port: int, host: str = API_HOST, setting_name: str = "api_port", tls: "SSLContext | None" = None
+    ) -> int:
         """Add a listener and return its bound port. An error names `setting_name`."""
         try:
             listener: asyncio.Server = await cast(Any, self).start_server(host, port, start_serving=False)
@@ -73,7 +80,10 @@ class BoundedServer(Microdot):
                 f"cannot listen on {host}:{port} ({setting_name}): {error.strerror or error}"
             ) from error
         self._listeners.append(listener)
-        return int(listener.sockets[0].getsockname()[1])
+        port = int(listener.sockets[0].getsockname()[1])
+        if tls:
+            self._tls_contexts[port] = tls
+        return port
 
     def stop_listening(self) -> None:
         self._is_stopped = True
@@ -95,6 +105,11 @@ class BoundedServer(Microdot):
         self._served_count += is_served
         try:
             self.restart_timeout(writer)
+            # The handshake starts here and not in the listener, so that the limits apply to it.
+            if tls := self._tls_contexts.get(writer.get_extra_info("sockname")[1]):
+                if not is_served:
+                    return
+                await writer.start_tls(tls)
             if is_served:
                 await self._answer_request(reader, writer)
                 return

@@ -9,6 +9,7 @@ from typing import Any
 
 from microdot import Request, Response
 
+from ridgemesh.core.console_names import ROOT_CERTIFICATE_PATH
 from ridgemesh.core.errors import InputError, NotFoundError, StorageError
 from ridgemesh.daemon.api.bounded_server import REQUEST_HEAD_BYTES_MAX, BoundedServer, create_error_response
 from ridgemesh.daemon.api.request_schema import NoFields
@@ -59,7 +60,7 @@ def _convert_errors(handler: _Handler) -> _Handler:
 
 
 class HttpServer(BoundedServer):
-    """Requires `token` on every route but the console's static files, which contain no node data.
+    """Requires `token` on every route but the console's static files and root, which have no node data.
 
     `METRICS_PATH` also accepts the metrics token. `register_deferred_routes` is called at the first request
     for an unregistered path, so that unused routes cost no memory.
@@ -112,7 +113,7 @@ class HttpServer(BoundedServer):
         return super().find_route(req)
 
     async def _authenticate_request(self, request: Request) -> Response | None:
-        if request.path == "/" or request.path.startswith(STATIC_PREFIX):
+        if request.path in ("/", ROOT_CERTIFICATE_PATH) or request.path.startswith(STATIC_PREFIX):
             return None
         scheme, _, token = request.headers.get("Authorization", "").partition(" ")
         credential = token.strip().encode() if scheme.lower() == "bearer" else b""

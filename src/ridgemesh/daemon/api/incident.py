@@ -9,6 +9,7 @@ from microdot import Request
 from msgspec import Meta
 
 from ridgemesh.core.errors import InputError
+from ridgemesh.daemon.api.browser_position import measure_fix_age_s
 from ridgemesh.daemon.api.http_server import HttpServer
 from ridgemesh.daemon.api.mailbox import Mailbox, format_answer, format_location, parse_location
 from ridgemesh.daemon.api.request_schema import (
@@ -26,7 +27,6 @@ from ridgemesh.daemon.api.validation import (
 from ridgemesh.daemon.incident_schema import (
     ConversationRecord,
     DeliveryRecord,
-    FixAge,
     GroupRecord,
     GroupRequest,
     GroupSummaryRecord,
@@ -229,7 +229,9 @@ class IncidentApi:
         if fix_age and ("fix_time_s" in values or "location" not in values):
             raise InputError("fix_age requires a location, and excludes fix_time_s")
         utc_s = context.get_utc_s()
-        fix_time_s = utc_s - self._measure_fix_age_s(fix_age) if fix_age else values.pop("fix_time_s", utc_s)
+        fix_time_s = (
+            utc_s - measure_fix_age_s(self._host, fix_age) if fix_age else values.pop("fix_time_s", utc_s)
+        )
         position = (
             Position(context.identity.address, parse_location(values.pop("location")), fix_time_s)
             if "location" in values
@@ -243,12 +245,6 @@ class IncidentApi:
                 position = own_position
         with self._mailbox.open_submission() as now_s:
             return self._format_alert(self._sos.send_alert(position, now_s, recipients=recipients, **values))
-
-    def _measure_fix_age_s(self, fix_age: FixAge) -> float:
-        """The uptime includes the time for which the request waited, and no step of a clock changes it."""
-        age_s = self._host.get_uptime_s() - fix_age["host_uptime_s"]
-        is_measured = fix_age["boot_id"] == self._host.get_boot_id() and age_s >= 0
-        return age_s if is_measured else max(0.0, fix_age["age_s"])
 
     async def _get_alert(self, request: Request, notice_id: str) -> SosRecord:
         return self._format_alert(self._sos.get_alert(_parse_notice_id(notice_id)))

@@ -1,20 +1,17 @@
-"""Position fixes from gpsd, reported to one recipient at an interval."""
+"""Position fixes from gpsd."""
 
 import asyncio
 import json
-import logging
 import math
 import re
 import time
 from collections import deque
-from collections.abc import Callable, Mapping
 from contextlib import closing
-from dataclasses import asdict
 from datetime import datetime
 from typing import Any, NamedTuple
 
-from ridgemesh.core.errors import InputError, StorageError
 from ridgemesh.daemon.host import get_uptime_s
+from ridgemesh.daemon.position_reports import PositionReporter
 from ridgemesh.daemon.reconnect import Reconnector, open_tcp_streams
 from ridgemesh.daemon.tasks import wait_for_first
 from ridgemesh.messaging.model import Location
@@ -23,7 +20,6 @@ from ridgemesh.node.config import TcpAddress
 LINE_BYTES_MAX = 65_536
 
 _WATCH_COMMAND = b'?WATCH={"enable":true,"json":true};\n'
-_STORAGE_RETRY_S = 10.0
 _FIX_DELAY_S_MAX = 3.0
 _PAUSE_CHECK_INTERVAL_S = 1.0
 _PAUSE_MIN_S = 10.0
@@ -33,10 +29,6 @@ _MODE_3D = 3
 _ESTIMATE_NAMES = {5: "dead reckoning", 7: "surveyed or entered manually", 8: "simulated"}
 _TRUSTED_FIX_COUNT = 3  # gpsd's time is reliable only after this many consecutive 3D fixes.
 _DEVICE_TIMEOUT_S = 10.0
-_IDLE_LEVEL = 1.0
-_OVERDUE_SHARE_MAX = 5 / 6  # The rest is for the report's delivery.
-
-_logger = logging.getLogger(__name__)
 
 
 class Fix(NamedTuple):
@@ -126,34 +118,17 @@ class _ReceiverSelector:
 
 
 class PositionTracker:
-    """Keeps the latest `fix`, and sends a new one to `recipient` at most once every `interval_s`.
+    """Keeps the latest `fix`, and offers each current one to `reporter`."""
 
-    Each congestion level above `_IDLE_LEVEL` doubles the interval, up to a share of `overdue_after_s`.
-    """
-
-    def __init__(
-        self,
-        address: TcpAddress,
-        recipient: str | None,
-        interval_s: float,
-        send_message: Callable[[Mapping[str, object]], object],
-        get_congestion_level: Callable[[], float],
-        overdue_after_s: float,
-    ) -> None:
+    def __init__(self, address: TcpAddress, reporter: PositionReporter) -> None:
         self.fix: Fix | None = None
         self._address = address
-        self._interval_s = interval_s
-        self._interval_max_s = max(interval_s, _OVERDUE_SHARE_MAX * overdue_after_s)
-        self._get_congestion_level = get_congestion_level
-        self._recipient = recipient
-        self._send_message = send_message
+        self._reporter = reporter
         self._connection = Reconnector(f"gpsd {address}")
-        self._fix_received_s = self._read_at_s = self._reported_s = self._report_due_s = -math.inf
+        self._fix_received_s = self._read_at_s = -math.inf
         self._running_at_s = math.inf  # The last time at which this process is known to have run.
         self._paused_at_s = self._resumed_at_s = -math.inf
         self._selector = _ReceiverSelector()
-        self._report_count = 0
-        self._report_error: str | None = None
 
     async def maintain_connection(self) -> None:
         await wait_for_first([self._connection.run_forever(self._serve_connection), self._monitor_pauses()])
@@ -166,9 +141,7 @@ class PositionTracker:
         return self._connection.get_status() | {
             "fix_age_s": round(get_uptime_s() - self._fix_received_s, 1) if self.fix else None,
             "position_error": self._selector.position_error,
-            "report_interval_s": round(self._compute_interval_s()),
-            "report_count": self._report_count,
-            "report_error": self._report_error,
+            **self._reporter.get_status(),
         }
 
     async def _monitor_pauses(self) -> None:
@@ -211,28 +184,6 @@ class PositionTracker:
         else:
             self._fix_received_s = min(now_s, self._fix_received_s + interval_s)
         self._read_at_s, is_old = now_s, now_s - self._fix_received_s > _FIX_DELAY_S_MAX
-        if self._recipient is None or is_old or now_s < self._report_due_s:
-            return
-        # The level is not read again before the new due time, so the end of congestion causes no burst.
-        self._report_due_s = self._reported_s + self._compute_interval_s()
-        if now_s >= self._report_due_s:
-            self._reported_s, self._report_due_s = now_s, now_s + self._interval_s
-            self._send_report(fix, now_s)
-
-    def _compute_interval_s(self) -> float:
-        factor = math.exp2(max(0, self._get_congestion_level() - _IDLE_LEVEL))
-        return min(factor * self._interval_s, self._interval_max_s)
-
-    def _send_report(self, fix: Fix, now_s: float) -> None:
-        self._report_error = None
-        request = {"location": asdict(fix.location), "fix_time_s": fix.time_s, "is_fix_current": True}
-        is_gps_time = self._selector.is_time_trusted and not isinstance(fix, UndatedFix)
-        try:
-            self._send_message(request | {"to": self._recipient, "is_gps_time": is_gps_time})
-        except (InputError, StorageError) as error:
-            self._report_error = str(error)
-            _logger.error("cannot report the position to %s: %s", self._recipient, error)
-            if isinstance(error, StorageError):
-                self._reported_s, self._report_due_s = -math.inf, now_s + _STORAGE_RETRY_S
-        else:
-            self._report_count += 1
+        if not is_old:
+            is_gps_time = self._selector.is_time_trusted and not isinstance(fix, UndatedFix)
+            self._reporter.offer_fix(*fix, now_s, is_fix_current=True, is_gps_time=is_gps_time)

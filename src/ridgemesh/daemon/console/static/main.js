@@ -16,6 +16,7 @@ import * as incidents from "./incidents.js";
 import * as map from "./map.js";
 import * as messages from "./messages.js";
 import * as network from "./network.js";
+import { renderPositionButton, startPositionUploads } from "./phone.js";
 import * as sos from "./sos.js";
 import { retryUnsavedAlerts } from "./sos_queue.js";
 import * as teams from "./teams.js";
@@ -138,6 +139,7 @@ function renderHeader() {
   const overdueCount =
     status.role === "coordinator" && state.teams.filter((team) => team.state === "overdue").length;
   renderBanners(state);
+  renderPositionButton(status);
   renderWarnings(status);
   document.title = `${hasOpenAlert() ? "SOS! " : ""}${unreadCount ? `(${unreadCount}) ` : ""}${formatName(status)} · ridgemesh`;
   document.querySelector("#call-sign").textContent = formatName(status);
@@ -201,6 +203,7 @@ addEventListener("hashchange", () => {
 });
 startAlarm(isAlarmActive);
 retryUnsavedAlerts();
+startPositionUploads();
 setInterval(() => renderBanners(state), BANNER_INTERVAL_MS);
 runRefreshLoop();
 watchEvents();

@@ -9,7 +9,7 @@ import { createPin, MARKER_PREFIX } from "./markers.js";
 import { OwnPosition } from "./own_position.js";
 
 const POINT_HINT = "Tap the map, or type coordinates in any format.";
-const NO_FIX_HINT = "Waiting for a position. Meanwhile you can tap the map or type coordinates.";
+const NO_FIX_HINT = "Meanwhile you can tap the map or type coordinates.";
 
 const parseCoordinates = async (text) =>
   (await getJson(`/coordinates?${new URLSearchParams({ text })}`)).location;
@@ -97,7 +97,8 @@ export class MarkerForm {
     const pointHint = this.#pin
       ? formatCoordinates({ lat: this.#pin.getLatLng().lat, lon: this.#pin.getLatLng().lng }, "degrees")
       : POINT_HINT;
-    this.#hint.textContent = this.#isAwaitingFix ? NO_FIX_HINT : pointHint;
+    const waitingHint = `${this.#ownPosition.error ?? "Waiting for a position."} ${NO_FIX_HINT}`;
+    this.#hint.textContent = this.#isAwaitingFix ? waitingHint : pointHint;
   }
 
   closeForm() {

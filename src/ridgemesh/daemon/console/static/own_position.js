@@ -10,6 +10,9 @@ import { createTimestamp, isFromPresentBoot, measureAgeS } from "./timestamps.js
 const FRESH_FIX_AGE_MAX_S = 60;
 const BROWSER_ACCURACY_MAX_M = 500;
 const STORAGE_KEY = "browser-fix";
+const REFUSAL_TEXT = isSecureContext
+  ? "This browser may not use your position. Allow that in its settings."
+  : "A phone gives its position only to the console's HTTPS address.";
 
 let browserFix = null;
 
@@ -25,6 +28,7 @@ export function getBrowserFix() {
 
 export class OwnPosition {
   nodePosition = null; // Null until `updatePosition`, and then undefined if the node has none.
+  error = null; // Why the present watch can get no fix.
   #watchId = null;
   #watchedFix = null; // From the present watch.
 
@@ -37,6 +41,7 @@ export class OwnPosition {
     const saveFix = ({ coords: { latitude, longitude, altitude, accuracy }, timestamp: timeMs }) => {
       // A fix derived from the network address can be many kilometers off.
       if (accuracy > BROWSER_ACCURACY_MAX_M) return;
+      this.error = null;
       browserFix = this.#watchedFix = {
         location: { lat: latitude, lon: longitude, altitude_m: altitude ?? 0, accuracy_m: accuracy },
         timestamp: createTimestamp(Math.max(0, Date.now() - timeMs) / 1000),
@@ -44,12 +49,16 @@ export class OwnPosition {
       saveItem(STORAGE_KEY, browserFix);
       requestRefresh();
     };
-    this.#watchId ??= navigator.geolocation?.watchPosition(saveFix, null, { enableHighAccuracy: true });
+    const saveError = (error) => {
+      if (error.code === error.PERMISSION_DENIED) this.error = REFUSAL_TEXT;
+      requestRefresh();
+    };
+    this.#watchId ??= navigator.geolocation?.watchPosition(saveFix, saveError, { enableHighAccuracy: true });
   }
 
   stopWatching() {
     if (this.#watchId) navigator.geolocation.clearWatch(this.#watchId);
-    this.#watchId = this.#watchedFix = null;
+    this.error = this.#watchId = this.#watchedFix = null;
   }
 
   /** Return the node's location if it is fresh, or null. */

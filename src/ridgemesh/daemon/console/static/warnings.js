@@ -1,8 +1,12 @@
 // Banners for faults of the node or the district that a person has to resolve.
 
+import { getSuspensionWarning } from "./alarm.js";
 import { requestRefresh } from "./api.js";
 import { createButton, createElement, renderList } from "./dom.js";
 import { createNetworkWarning } from "./network.js";
+import { getPositionWarning } from "./phone.js";
+
+const CERTIFICATE_WARNING_S = 60 * 86_400;
 
 const getOutageOccurrence = (daemon) => `alone:${daemon.process_id}`;
 
@@ -42,6 +46,12 @@ function listWarnings({ membership, messages, radio, uplink, daemon, incident_lo
     uplink?.other_version_packets && {
       text: "A gateway or coordinator of this district runs another release and cannot exchange messages with this one. Upgrade all nodes together.",
       occurrence: `uplink-version:${daemon.process_id}`,
+    },
+    getSuspensionWarning(),
+    getPositionWarning(),
+    daemon.https?.expires_at_s < daemon.utc_s + CERTIFICATE_WARNING_S && {
+      text: "This device's HTTPS certificate expires soon. Renew it with “ridgemesh district certify”.",
+      occurrence: `certificate:${daemon.process_id}`,
     },
     messages.refused_outsider_messages && {
       text: "Messages from outsiders were refused to save disk space. Members' messages have a reserve.",
