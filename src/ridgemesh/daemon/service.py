@@ -31,8 +31,9 @@ from ridgemesh.daemon.schema import API_HOST
 from ridgemesh.daemon.tasks import wait_for_first, wait_for_stop_signal
 from ridgemesh.daemon.uplink import TcpUplink
 from ridgemesh.daemon.watchdog import run_watchdog
+from ridgemesh.gateway.log_store.store import DEFAULT_STORE_BYTES
 from ridgemesh.node.config import ENDPOINT_ROLES, ROUTER_ROLES
-from ridgemesh.node.context import EndpointPorts, NodeContext
+from ridgemesh.node.context import EndpointPorts, NodeContext, is_stream_log_enabled
 from ridgemesh.node.directory import (
     ProvisionedNode,
     generate_api_token,
@@ -203,9 +204,11 @@ class NodeService:
 
     def _open_context(self, resources: ExitStack) -> NodeContext:
         layout, config = self._provisioned.layout, self._provisioned.config
-        flash = endpoint = None
+        flash = log_flash = endpoint = None
         if config.role is Role.GATEWAY:
             flash = resources.enter_context(closing(FileFlash(layout.flash)))
+            if is_stream_log_enabled():
+                log_flash = resources.enter_context(closing(FileFlash(layout.log_store, DEFAULT_STORE_BYTES)))
         if config.role in ENDPOINT_ROLES:
             from ridgemesh.daemon.host import SystemHost
             from ridgemesh.messaging.store.database import open_database
@@ -224,6 +227,7 @@ class NodeService:
             modem=self._modem,
             uplink=self._uplink,
             flash=flash,
+            log_flash=log_flash,
             read_presigned_announces=partial(read_presigned_announces, layout),
             endpoint=endpoint,
             is_call_sign_public=config.is_call_sign_public,
