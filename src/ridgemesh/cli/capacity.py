@@ -14,6 +14,7 @@ from click.core import ParameterSource
 
 from ridgemesh.cli.number_range import NumberRange
 from ridgemesh.cli.output_files import check_output_paths, open_output
+from ridgemesh.cli.report_output import describe_radio
 from ridgemesh.cli.scenario_options import add_generator_options, html_option
 from ridgemesh.core.errors import InputError
 from ridgemesh.testbed.report.capacity import (
@@ -29,7 +30,6 @@ from ridgemesh.testbed.scenario.generator import GeneratorOptions, JsonObject
 from ridgemesh.testbed.scenario.model import load_document
 from ridgemesh.testbed.scenario.traffic import TRAFFIC_OPTION_NAMES
 from ridgemesh.testbed.scenario.uplinks import Topology
-from ridgemesh.testbed.sim.given_plan import PLAN_NOTE
 
 
 def _parse_seeds(text: str) -> list[int]:
@@ -146,10 +146,8 @@ def command(
     capacities = [result["capacity"] for result in results]
     median, worst = statistics.median(capacities), min(capacities)
     summary = f"capacity: median {median:g}, worst {worst} messages/h"
-    summary += (
-        f", on {frequency_count} frequencies" if (frequency_count := options["frequencies"]) > 1 else ""
-    )
-    summary += f" ({PLAN_NOTE})" if options["given_plan"] else ""
+    report = results[0]["trials"][0]["report"]
+    summary += f" ({'; '.join(filter(None, [describe_radio(report), report.get('plan')]))})"
     if html_file:
         description = _describe_district(scenario_path, options)
         html_file.write(render_capacity_html(f"Simulated {summary}. District: {description}.", results))

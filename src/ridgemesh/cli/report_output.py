@@ -24,8 +24,16 @@ def _format_counts(counts: dict[str, float]) -> str:
     return ", ".join(f"{count:,.0f} {name}" for name, count in counts.items()) or "none"
 
 
+def describe_radio(report: dict[str, Any]) -> str:
+    frequencies = (
+        "one frequency" if report["frequency_count"] == 1 else f"{report['frequency_count']} frequencies"
+    )
+    return f"{frequencies}, {report['modem'] or 'model'} modem"
+
+
 def format_report(report: dict[str, Any]) -> str:
-    rows = {"messages": _format_counts(report["messages"]), "all": format_times(report)}
+    rows = {"radio": describe_radio(report), "messages": _format_counts(report["messages"])}
+    rows["all"] = format_times(report)
     for name, group in report["groups"].items():
         has_completion = name.startswith("label:") and group["completion_s"] is not None
         completion = f"; all proven in {group['completion_s']:.0f} s" if has_completion else ""

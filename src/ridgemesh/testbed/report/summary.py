@@ -191,6 +191,8 @@ def create_report(scenario: Scenario, recorder: Recorder, medium: Medium, now_s:
     measured_s = scenario.get_measured_s(now_s)
     busiest_airtime_s = max(recorder.node_airtimes_s.values(), default=0)
     return {
+        "frequency_count": scenario.radio.frequency_count,
+        "modem": scenario.modem,
         "messages": {
             "measured": len(records),
             "delivered": sum(record.delivered_at_s is not None for record in records),
