@@ -70,9 +70,26 @@ def export_districts(pool, seeds=TUNING_SEEDS, **variant):
     return list(pool.map(partial(export_district, **variant), range(seeds[0], seeds[1] + 1)))
 
 
+def parse_links(fields):
+    return list(zip(map(int, fields[1::3]), map(int, fields[2::3]), map(float, fields[3::3]), strict=True))
+
+
 def read_district(path, has_sends=True):
     with path.open() as file:
         _, roles, links = (next(file).split() for _ in range(3))
         sends = [tuple(map(int, line.split()[2:5])) for line in (file if has_sends else ()) if line[0] == "S"]
-    triples = zip(map(int, links[1::3]), map(int, links[2::3]), map(float, links[3::3]), strict=True)
-    return District(list(map(int, roles)), list(triples), sends)
+    return District(list(map(int, roles)), parse_links(links), sends)
+
+
+def read_links(path, time_s):
+    """Return the links of the relays at `time_s`, as in `District`. A move names all links of one handheld."""
+    links, moves = read_district(path, has_sends=False).links, {}
+    with path.open() as file:
+        for fields in (line.split() for line in file if line[0] == "L"):
+            if float(fields[1]) > time_s:
+                break
+            moves[int(fields[2])] = parse_links(fields[3:])
+    moved = [(min(a, b), max(a, b), margin_db) for move in moves.values() for a, b, margin_db in move]
+    return [
+        link for link in [*(link for link in links if link[1] not in moves), *moved] if link[0] < RELAY_COUNT
+    ]
