@@ -82,7 +82,7 @@ def read_district(path, has_sends=True):
 
 
 def read_links(path, time_s):
-    """Return the links of the relays at `time_s`, as in `District`. A move names all links of one handheld."""
+    """Return the links of the relays at `time_s`, as in `District`. Only handhelds move."""
     links, moves = read_district(path, has_sends=False).links, {}
     with path.open() as file:
         for fields in (line.split() for line in file if line[0] == "L"):

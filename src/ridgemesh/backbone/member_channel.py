@@ -56,6 +56,7 @@ class MessageType(IntEnum):
     GROUP = 14
     HEALTH = 15
     ALERT_COPY = 16
+    PLAN = 29
     MESH_TIME = 30
     TRACE = 31
     RADIO = 32

@@ -24,6 +24,7 @@ class PacketKind(IntEnum):
     ROUTING = 8  # A relay's report to its root; never passed to the layer above.
     GROUP = 9  # Signed group message. Every handheld in range reads a downward one.
     HEALTH = 10  # A relay's report for the coordinators.
+    PLAN = 12  # A relay's survey, or its share of the plan of cells. Frames carry it as a fragment.
 
 
 _OUTSIDER_KINDS = (

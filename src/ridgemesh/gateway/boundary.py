@@ -400,6 +400,8 @@ class Boundary:
             self._router.dispatcher.receive_result(sender.short_address, content, now_s)
         elif message_type == MessageType.ANNOUNCE_SLOT:
             self._pacer.receive_message(sender.short_address, content, now_s)
+        elif message_type == MessageType.PLAN and sender.role is Role.COORDINATOR:
+            self._node.receive_plan_order(content, now_s)
         elif message_type == MessageType.TRACE and sender.role is Role.COORDINATOR:
             self._node.answer_trace_request(sender.short_address, content, now_s)
         elif message_type == MessageType.MESH_TIME and sender.role is Role.COORDINATOR:

@@ -97,4 +97,6 @@ class NodePort(Protocol):
     def start_broadcast(self, payload: bytes, now_s: float) -> bool:
         """Return whether the group message `payload` was admitted."""
 
+    def receive_plan_order(self, message: bytes, now_s: float) -> None: ...
+
     def answer_trace_request(self, coordinator: int, request: bytes, now_s: float) -> None: ...

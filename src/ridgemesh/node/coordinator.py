@@ -32,6 +32,7 @@ from ridgemesh.node.endpoint import MESH_READING_INTERVAL_S
 from ridgemesh.node.health.replicator import SNAPSHOT_REQUEST, HealthReplicator
 from ridgemesh.node.health.trace import Tracer
 from ridgemesh.node.member_transport import MemberTransport
+from ridgemesh.node.planning.supervisor import PlanSupervisor
 from ridgemesh.node.send_queue import SendQueue
 from ridgemesh.node.updates.backbone_distributor import BackboneDistributor
 from ridgemesh.node.updates.updater import MembershipUpdater
@@ -90,6 +91,7 @@ class CoordinatorNode(BackboneEndpointNode):
         self._pacer = AnnouncePacer(self._session, self._channel, now_s)
         self._health = HealthReplicator(roster, short_address, now_s)
         self._tracer = Tracer(roster, short_address)
+        self.planner = PlanSupervisor(roster, short_address, self._send_plan_message, context.random)
         self.updater = MembershipUpdater(context, Arena(MembershipUpdater.STATE_BYTES), self, now_s)
         self._updates = BackboneDistributor(self.updater, self._session)
         self._channel.set_district_keys(self.updater.list_district_keys())
@@ -151,6 +153,7 @@ class CoordinatorNode(BackboneEndpointNode):
             self._alert_backup.get_timer() if self._alert_backup else math.inf,
             self._transport.timer_s,
             self._send_queue.timer_s,
+            self.planner.timer_s,
             self.updater.timer_s,
             self._updates.timer_s,
         )
@@ -166,6 +169,7 @@ class CoordinatorNode(BackboneEndpointNode):
         if self._alert_backup:
             self._alert_backup.handle_timer(now_s)
         self._transport.handle_timer(now_s)
+        self.planner.handle_timer(now_s)
         self.updater.handle_timer(now_s)
         self._updates.handle_timer(now_s)
         self.messenger.handle_timer(now_s)
@@ -179,7 +183,10 @@ class CoordinatorNode(BackboneEndpointNode):
             self._transport.query_attachments(now_s)
 
     def get_status(self, now_s: float) -> dict[str, Any]:
-        return super().get_status(now_s) | {
+        status = super().get_status(now_s)
+        if self.planner.state != "inactive":
+            status["cell_plan"] = self.planner.get_status(now_s)
+        return status | {
             "membership": self.updater.get_status(),
             "uplink": self._session.get_status()
             | {"other_version_packets": self._channel.other_version_count},
@@ -262,6 +269,9 @@ class CoordinatorNode(BackboneEndpointNode):
     def _is_uplink_registering(self) -> bool:
         return self._session.is_connected and not self._session.is_ready
 
+    def _send_plan_message(self, recipient: int, message: bytes, now_s: float) -> None:
+        self._channel.send_message(recipient, MessageType.PLAN, message, now_s)
+
     def _list_gateways(self) -> list[int]:
         return self._channel.roster.list_short_addresses(Role.GATEWAY)
 
@@ -320,6 +330,8 @@ class CoordinatorNode(BackboneEndpointNode):
         if message.message_type == MessageType.HEALTH:
             for reply in self._health.receive_message(message.sender.short_address, message.content, now_s):
                 self._channel.send_message(message.sender.short_address, MessageType.HEALTH, reply, now_s)
+        elif message.message_type == MessageType.PLAN:
+            self.planner.receive_message(message.sender.short_address, message.content, now_s)
         elif message.message_type == MessageType.TRACE and message.sender.role is Role.GATEWAY:
             self._tracer.receive_result(message.sender.short_address, message.content, now_s)
         elif (

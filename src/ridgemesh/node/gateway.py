@@ -16,6 +16,8 @@ from ridgemesh.node.health.replicator import list_collectors
 from ridgemesh.node.health.report import ADDRESS, GATEWAY_INTERVAL_S, encode_links, split_requester
 from ridgemesh.node.health.trace import TRACE_REQUEST, TRACE_RESULT, TraceResult
 from ridgemesh.node.health.transmit_monitor import TransmitMonitor
+from ridgemesh.node.planning.messages import encode_tree_report
+from ridgemesh.node.planning.reporter import PlanReporter
 from ridgemesh.node.relay import RouterNode
 from ridgemesh.node.updates.backbone_distributor import BackboneDistributor
 from ridgemesh.radio.clock import compute_time_scale
@@ -78,6 +80,25 @@ class GatewayNode(RouterNode):
             self._forward_report(target, answer, now_s)
         else:
             self.radio.send_packet(Packet(PacketKind.HEALTH, UPLINK_ADDRESS, target, probe), now_s)
+
+    def receive_plan_order(self, message: bytes, now_s: float) -> None:
+        (relay,), order = ADDRESS.unpack_from(message), message[ADDRESS.size :]
+        packet = Packet(PacketKind.PLAN, UPLINK_ADDRESS, relay, order)
+        if relay == self._short_address:
+            self._receive_packet(packet, now_s)
+        elif self._roster.get_role(relay) in ROUTER_ROLES and self.radio.list_route(relay):
+            self.radio.send_packet(packet, now_s)
+
+    def _send_survey(self, reporter: PlanReporter, now_s: float) -> None:
+        if self.radio.parent:
+            super()._send_survey(reporter, now_s)
+        else:
+            report = encode_tree_report(reporter.create_tree_report(self.radio, now_s))
+            self._forward_survey(self._short_address, report, now_s)
+
+    def _forward_survey(self, relay: int, report: bytes, now_s: float) -> None:
+        collectors, message = list_collectors(self._roster), ADDRESS.pack(relay) + report
+        self.boundary.channel.send_to_members(collectors, MessageType.PLAN, message, now_s)
 
     def handle_membership_change(self, now_s: float) -> None:
         super().handle_membership_change(now_s)
@@ -148,7 +169,9 @@ class GatewayNode(RouterNode):
 
     def _receive_packet(self, packet: Packet, now_s: float) -> bool:
         self._retransmissions.observe_outbound_packet(packet)
-        if packet.kind not in (PacketKind.GROUP, PacketKind.HEALTH):
+        if self._reporter and packet.kind in (PacketKind.MESSAGE, PacketKind.PROOF):
+            self._reporter.record_messages(1, now_s)
+        if packet.kind not in (PacketKind.GROUP, PacketKind.HEALTH, PacketKind.PLAN):
             return self.boundary.receive_radio_packet(packet, now_s)
         if packet.kind is PacketKind.GROUP and (packet.source == UPLINK_ADDRESS or not self.radio.has_uplink):
             self._is_broadcast_filtered = False  # As a relay, this node has no entries for its handhelds.
@@ -162,6 +185,8 @@ class GatewayNode(RouterNode):
                     members = self._roster.list_short_addresses(role)
                     self.boundary.channel.send_to_members(members, MessageType.GROUP, packet.payload, now_s)
                 self.start_broadcast(packet.payload, now_s)
+            case PacketKind.PLAN, Role.RELAY | Role.GATEWAY:
+                self._forward_survey(packet.source, packet.payload, now_s)
             case PacketKind.HEALTH, _:
                 self._forward_report(packet.source, packet.payload, now_s)
         return True

@@ -7,6 +7,8 @@ from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.node.context import NodeContext
 from ridgemesh.node.health.neighbor_monitor import OBSERVATION_INTERVAL_S, NeighborMonitor
 from ridgemesh.node.health.report import RELAY_INTERVAL_MAX_S, RELAY_INTERVAL_MIN_S
+from ridgemesh.node.planning.messages import encode_link_report
+from ridgemesh.node.planning.reporter import PlanReporter
 from ridgemesh.node.radio_node import RadioNode
 from ridgemesh.radio.broadcast import CellBroadcaster
 
@@ -24,6 +26,9 @@ class RouterNode(RadioNode):
     def __init__(self, context: NodeContext, now_s: float) -> None:
         super().__init__(context, now_s)
         self._neighbors = NeighborMonitor(self.arena)
+        self._reporter = (
+            PlanReporter(context, self.arena, now_s) if context.radio_parameters.plans_cells else None
+        )
         self._broadcaster = CellBroadcaster(
             self.arena, self._roster, context.random, self._send_packet, self._list_broadcast_routes
         )
@@ -76,11 +81,17 @@ class RouterNode(RadioNode):
             probe = Packet(PacketKind.HEALTH, UPLINK_ADDRESS, child, b"")
             self.radio.cancel_packet(probe)
             self.radio.send_packet(probe, now_s)
+        if self._reporter and self._reporter.observe_radio(self.radio, now_s):
+            self._send_survey(self._reporter, now_s)
         if self._neighbors.is_report_due():
             self._send_report(now_s)
 
     def _send_report(self, now_s: float) -> None:
         raise NotImplementedError
+
+    def _send_survey(self, reporter: PlanReporter, now_s: float) -> None:
+        report = encode_link_report(reporter.create_link_report(self.radio))
+        self.radio.send_packet(Packet(PacketKind.PLAN, self._short_address, UPLINK_ADDRESS, report), now_s)
 
     def _list_broadcast_routes(self) -> list[tuple[int, int]]:
         return self.radio.list_routes()
@@ -93,6 +104,9 @@ class RouterNode(RadioNode):
             self.start_broadcast(packet.payload, now_s)
         elif packet.kind is PacketKind.HEALTH:
             self._answer_probe(packet.payload, now_s)
+        elif packet.kind is PacketKind.PLAN and self._reporter and packet.source == UPLINK_ADDRESS:
+            self._reporter.receive_order(packet.payload, self.radio, now_s)
+            self._send_survey(self._reporter, now_s)
         return True
 
 

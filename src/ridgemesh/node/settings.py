@@ -142,6 +142,7 @@ SETTINGS = (
         "The district's frequencies. More than one requires retune_s.",
         RADIO_ROLES,
     ),
+    Setting("radio.plans_cells", bool, "Follow a coordinator's plan of cells. Experimental.", ROUTER_ROLES),
     Setting(
         "radio.retune_s",
         _create_range(0.0, 60.0),

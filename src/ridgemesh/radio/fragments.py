@@ -34,10 +34,13 @@ def _compute_transfer_id(packet: Packet) -> bytes:
 
 
 def fragment_packet(packet: Packet, payload_bytes_max: int) -> list[Packet]:
-    """Return `packet` if its payload fits `payload_bytes_max`, or else fragments of similar size."""
-    if len(packet.payload) <= payload_bytes_max:
+    """Return `packet` if its payload fits `payload_bytes_max`, or else fragments of similar size.
+
+    A kind that has no code in frames always travels as fragments, if only one.
+    """
+    if len(packet.payload) <= payload_bytes_max and packet.kind <= PacketKind.HEALTH:
         return [packet]
-    fragment_count = -(-len(packet.payload) // (payload_bytes_max - _HEADER.size))
+    fragment_count = -(-len(packet.payload) // (payload_bytes_max - _HEADER.size)) if packet.payload else 1
     size_bytes = -(-len(packet.payload) // fragment_count)
     assert fragment_count <= 16
     transfer_id = _compute_transfer_id(packet)

@@ -1,4 +1,7 @@
-"""A coordinator's part in planning: whether it is the planner, when it plans, and the delivery of shares."""
+"""A coordinator's part in planning: whether it is the planner, when it plans, and the delivery of shares.
+
+docs/internals/cell-planning.md has the rules.
+"""
 
 import math
 from collections.abc import Callable

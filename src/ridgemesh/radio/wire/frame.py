@@ -73,6 +73,7 @@ _BYTE_CLASSES: dict[int, str] = {
     PacketKind.ROUTING: "control",
     PacketKind.GATEWAY_CONTROL: "control",
     PacketKind.HEALTH: "control",
+    PacketKind.PLAN: "control",
     PacketKind.PROOF: "proof",
     PacketKind.OUTSIDER_PROOF: "proof",
 }

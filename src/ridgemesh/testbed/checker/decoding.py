@@ -17,6 +17,7 @@ from ridgemesh.radio.fragments import fragment_packet, split_fragment
 _OPAQUE_KINDS = (
     PacketKind.GROUP,
     PacketKind.HEALTH,
+    PacketKind.PLAN,
     PacketKind.ATTACH,
     PacketKind.ROUTING,
     PacketKind.MESSAGE,

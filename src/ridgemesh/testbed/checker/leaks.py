@@ -15,7 +15,7 @@ from ridgemesh.testbed.checker.member_channel import ChannelPacket
 # move before the reply arrives.
 ReplyAddresses = defaultdict[tuple[int, bytes], set[bytes]]
 
-_MEMBER_KINDS = (PacketKind.MESSAGE, PacketKind.PROOF, PacketKind.GROUP, PacketKind.HEALTH)
+_MEMBER_KINDS = (PacketKind.MESSAGE, PacketKind.PROOF, PacketKind.GROUP, PacketKind.HEALTH, PacketKind.PLAN)
 
 
 class LeakChecker:

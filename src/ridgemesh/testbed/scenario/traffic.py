@@ -19,6 +19,7 @@ TRAFFIC_OPTION_NAMES |= {
     "command",
     "frequencies",
     "given_plan",
+    "plan_cells",
     "loss_block",
     "duty_cycle",
     "modem",
