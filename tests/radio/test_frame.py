@@ -25,6 +25,7 @@ seeded = settings(derandomize=True, deadline=None)
 table_addresses = st.sampled_from([0, 1, 2, 256, 257, 8000])
 ack_lists = st.lists(st.binary(min_size=2, max_size=2), max_size=16)
 KINDS_WITH_PEER = PacketKind.MESSAGE, PacketKind.PROOF, PacketKind.FRAGMENT
+CODED_KINDS = [kind for kind in PacketKind if kind is not PacketKind.PLAN]  # That travels as a fragment.
 DIRECTIONS = "from_handheld", "upward", "downward", "to_cell"
 
 
@@ -39,7 +40,7 @@ def draw_frame(draw, direction, hop_count_max=4):
     sender, next_hop = draw(addresses), draw(addresses.filter(lambda address: address != NEARBY_ADDRESS))
     is_upward, hops = direction in ("from_handheld", "upward"), []
     for _ in range(draw(st.integers(0, hop_count_max))):
-        kind, member, relay = draw(st.sampled_from(PacketKind)), draw(addresses), draw(addresses)
+        kind, member, relay = draw(st.sampled_from(CODED_KINDS)), draw(addresses), draw(addresses)
         peer = draw(st.just(UPLINK_ADDRESS) | addresses) if kind in KINDS_WITH_PEER else UPLINK_ADDRESS
         if direction == "from_handheld":
             member, relay = sender, next_hop
@@ -114,3 +115,11 @@ def test_record_list_keeps_the_first_records_up_to_its_capacity(record_lists):
     for records in record_lists:
         table.store_records(records)
         assert table.read_records() == records[:4]
+
+
+@pytest.mark.parametrize("size_bytes", [0, 1, 123, 124])
+def test_kind_without_a_code_travels_as_fragments(size_bytes):
+    packet = Packet(PacketKind.PLAN, 5, UPLINK_ADDRESS, bytes(range(size_bytes)))
+    reassembler, parts = Reassembler(Arena(2048)), fragment_packet(packet, 127)
+    assert {part.kind for part in parts} == {PacketKind.FRAGMENT} and len(parts) == 1 + size_bytes // 124
+    assert [reassembler.add_fragment(part) for part in parts][-1] == packet
