@@ -332,7 +332,8 @@ class RadioNetwork:
         entries = [
             entry
             for entry in queue.list_entries()
-            if entry.destination == short_address and entry.state < EntryState.RETAINED
+            if entry.destination == short_address
+            and (entry.state < EntryState.RETAINED or entry.is_retained_message)
         ]
         packets = {
             entry: packet

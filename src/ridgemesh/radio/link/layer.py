@@ -458,6 +458,7 @@ class LinkLayer:
             for entry in self.list_entries(EntryState.RETAINED)
             if compute_age_s(entry.queued_stamp, now_s) <= age_s + _PROOF_LEAD_S * self._context.time_scale
             and entry.attempt_count < _PROOF_COPY_COUNT_MAX
+            and not entry.is_retained_message
             and handheld in list_recipients(self.queue.read_packet(entry))
         ]
         for entry in entries[-_RESENT_PROOF_COUNT:]:
@@ -470,6 +471,7 @@ class LinkLayer:
             if (
                 compute_age_s(entry.sent_stamp, now_s) <= age_s
                 and entry.attempt_count < _LAST_HOP_ATTEMPT_COUNT_MAX
+                and not entry.is_retained_message
                 and handheld in list_recipients(self.queue.read_packet(entry))
             ):
                 self._release_entry(entry, now_s)
@@ -484,7 +486,7 @@ class LinkLayer:
             if is_stale and set(list_recipients(self.queue.read_packet(entry))) == {handheld}:
                 entry = entry._replace(relay=relay, attempt_count=min(entry.attempt_count, 1))
                 self.queue.store_entry(entry)
-                if entry.state == EntryState.SENT:
+                if entry.state == EntryState.SENT or entry.is_retained_message:
                     self._release_entry(entry, now_s)
         self.update_timers(now_s)
 

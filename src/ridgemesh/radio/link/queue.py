@@ -84,6 +84,11 @@ class QueueEntry(NamedTuple):
         return not (self.attempt_count or self.is_upward)
 
     @property
+    def is_retained_message(self) -> bool:
+        """Whether a root has forwarded the message, and keeps it in case its handheld moves."""
+        return self.state == EntryState.RETAINED and self.kind == PacketKind.MESSAGE
+
+    @property
     def is_first_outsider_copy(self) -> bool:
         return is_for_outsider(self.kind, self.destination) and not self.flags & REPEATED_FLAG
 

@@ -5,6 +5,7 @@ They follow the first byte, the sender and a relay's advertisement. The items ar
 
 import math
 import struct
+from bisect import bisect_left
 from enum import IntEnum
 from typing import NamedTuple
 
@@ -24,21 +25,26 @@ TIMESTAMP_STEP_S = 0.004
 TIMESTAMP_MODULUS = 256
 LATENESS_STEP_S = 0.02
 LATENESS_MAX_S = 1023 * LATENESS_STEP_S
-DELAY_MAX_S = 4095
+PERIOD_STEPS_PER_S = 100
+DELAY_MAX_S = 2047
 SLOT_COUNT_MAX = GRANT_COUNT_MAX = 31
 SLOT_PAYLOAD_BYTES = 3, 20, 32, 44  # An update, a location, a short text and most texts.
 GRANT_BYTES = 3
-GRANT_BYTES_MAX = 255
-REQUEST_STEP_BYTES = 4
-REQUEST_BYTES_MAX = 63 * REQUEST_STEP_BYTES
+GRANT_BYTES_MAX = 511
+# A request names the first of these sizes that is enough. The last ones hold two fragments and a few texts.
+REQUEST_SIZES_BYTES = (*range(0, 160, 4), *range(160, 352, 8))
+REQUEST_BYTES_MAX = REQUEST_SIZES_BYTES[-1]
 BACKLOG_STEP_BYTES = 2
 BACKLOG_BYTES_MAX = 255 * BACKLOG_STEP_BYTES
 
 _CELL = struct.Struct(">BBBH")  # sequence, timestamp, price, window
-_GRANT = struct.Struct(">HB")
-_POLL = struct.Struct(">BBBH")  # sequence and history, price, grant, lateness with frequency and flags
+_GRANT_SIZE_BITS = 9
+_POLL = struct.Struct(
+    ">BBBHH"
+)  # sequence and history, price, grant, period, lateness with frequency and flags
 _RESPONSE = struct.Struct(">BB")  # sequence and history, backlog
 _ANNOUNCEMENT = struct.Struct(">BH")  # price, frequency and delay
+_PERIOD_MIN_S = 1.0
 _PRICE_SCALE = 40  # Of the square root, which keeps low prices exact.
 _RETRY_FLAG, _REQUEST_FLAG = 1, 2  # In a slot's type.
 _EMERGENCY_FLAG, _INQUIRY_FLAG = 0x80, 0x40  # In its request.
@@ -77,6 +83,7 @@ class PollHeader(NamedTuple):
     history: int  # Bit i is set if the response to poll `sequence - 1 - i` was accepted.
     price: float  # Of the path from the sender's end of this link.
     frequency: int
+    period_s: float
     lateness_s: float  # Since the start of the appointment.
     grant_bytes: int
     has_backlog: bool
@@ -91,11 +98,12 @@ class ResponseHeader(NamedTuple):
 
 
 class CellAnnouncement(NamedTuple):
-    """The sender opens its cell on `frequency` in `delay_s`."""
+    """In `delay_s`, the sender opens its cell on `frequency`, or returns to contention."""
 
     price: float
     frequency: int
     delay_s: int
+    is_withdrawal: bool = False
 
 
 class SlotHeader(NamedTuple):
@@ -131,17 +139,26 @@ def encode_relay_header(header: RelayHeader) -> tuple[int, bytes]:
         window = header.frequency << 2 | SLOT_PAYLOAD_BYTES.index(header.slot_payload_bytes)
         window = (window << 5 | header.slot_count) << 5 | len(header.grants)
         fields = _CELL.pack(header.sequence, header.timestamp, _encode_price(header.price), window)
-        return HeaderType.CELL, fields + b"".join(_GRANT.pack(*grant) for grant in header.grants)
+        return HeaderType.CELL, fields + b"".join(
+            (handheld << _GRANT_SIZE_BITS | size_bytes).to_bytes(GRANT_BYTES)
+            for handheld, size_bytes in header.grants
+        )
     if isinstance(header, CellAnnouncement):
-        fields = _ANNOUNCEMENT.pack(_encode_price(header.price), header.frequency << 12 | header.delay_s)
-        return HeaderType.ANNOUNCEMENT, fields
+        start = (header.frequency << 1 | header.is_withdrawal) << 11 | header.delay_s
+        return HeaderType.ANNOUNCEMENT, _ANNOUNCEMENT.pack(_encode_price(header.price), start)
     feedback = header.sequence << POLL_HISTORY_COUNT | header.history
     if isinstance(header, ResponseHeader):
         fields = _RESPONSE.pack(feedback, _encode_backlog(header.backlog_bytes))
         return HeaderType.RESPONSE, encode_compact_address(header.parent) + fields
     lateness = round(min(header.lateness_s, LATENESS_MAX_S) / LATENESS_STEP_S)
     flags = lateness << 6 | header.frequency << 2 | header.has_backlog << 1 | header.may_continue
-    fields = _POLL.pack(feedback, _encode_price(header.price), _encode_backlog(header.grant_bytes), flags)
+    fields = _POLL.pack(
+        feedback,
+        _encode_price(header.price),
+        _encode_backlog(header.grant_bytes),
+        round(header.period_s * PERIOD_STEPS_PER_S),
+        flags,
+    )
     return HeaderType.POLL, encode_compact_address(header.child) + fields
 
 
@@ -150,26 +167,34 @@ def parse_relay_header(header_type: int, body: bytes, offset: int) -> tuple[Rela
     if header_type == HeaderType.CELL:
         sequence, timestamp, price, window = _CELL.unpack_from(body, offset)
         start = offset + _CELL.size
-        end = start + _GRANT.size * (window & GRANT_COUNT_MAX)
-        grants = tuple(Grant(*_GRANT.unpack_from(body, index)) for index in range(start, end, _GRANT.size))
+        end = start + GRANT_BYTES * (window & GRANT_COUNT_MAX)
+        codes = (
+            int.from_bytes(body[index : index + GRANT_BYTES]) for index in range(start, end, GRANT_BYTES)
+        )
+        grants = tuple(
+            Grant(code >> _GRANT_SIZE_BITS & ADDRESS_MASK, code & GRANT_BYTES_MAX) for code in codes
+        )
         slots = SLOT_PAYLOAD_BYTES[window >> 10 & 3], window >> 5 & SLOT_COUNT_MAX
         return CellHeader(sequence, timestamp, _parse_price(price), window >> 12, *slots, grants), end
     if header_type == HeaderType.ANNOUNCEMENT:
         price, start = _ANNOUNCEMENT.unpack_from(body, offset)
-        announcement = CellAnnouncement(_parse_price(price), start >> 12, start & DELAY_MAX_S)
+        announcement = CellAnnouncement(
+            _parse_price(price), start >> 12, start & DELAY_MAX_S, bool(start >> 11 & 1)
+        )
         return announcement, offset + _ANNOUNCEMENT.size
     neighbor, offset = parse_compact_address(body, offset)
     sequence, history = divmod(body[offset], 1 << POLL_HISTORY_COUNT)
     if header_type == HeaderType.RESPONSE:
         backlog_bytes = body[offset + 1] * BACKLOG_STEP_BYTES
         return ResponseHeader(neighbor, sequence, history, backlog_bytes), offset + _RESPONSE.size
-    _, price, grant, flags = _POLL.unpack_from(body, offset)
+    _, price, grant, period, flags = _POLL.unpack_from(body, offset)
     poll = PollHeader(
         neighbor,
         sequence,
         history,
         price=_parse_price(price),
         frequency=flags >> 2 & 15,
+        period_s=max(period / PERIOD_STEPS_PER_S, _PERIOD_MIN_S),
         lateness_s=(flags >> 6) * LATENESS_STEP_S,
         grant_bytes=grant * BACKLOG_STEP_BYTES,
         has_backlog=bool(flags & 2),
@@ -189,7 +214,7 @@ def encode_slot_header(handheld: int, header: SlotHeader) -> tuple[int, bytes]:
     header_type = HeaderType.SLOT | _RETRY_FLAG * header.is_retry
     if not (header.request_bytes or header.inquiry_age_s):
         return header_type, fields
-    request = math.ceil(header.request_bytes / REQUEST_STEP_BYTES) | _EMERGENCY_FLAG * header.is_emergency
+    request = bisect_left(REQUEST_SIZES_BYTES, header.request_bytes) | _EMERGENCY_FLAG * header.is_emergency
     inquiry = header.inquiry_age_s.to_bytes() if header.inquiry_age_s else b""
     return header_type | _REQUEST_FLAG, fields + (request | _INQUIRY_FLAG * len(inquiry)).to_bytes() + inquiry
 
@@ -202,7 +227,7 @@ def parse_slot_header(header_type: int, body: bytes) -> tuple[int, SlotHeader, i
     if header_type & _REQUEST_FLAG:
         request, has_inquiry = body[offset], bool(body[offset] & _INQUIRY_FLAG)
         header = header._replace(
-            request_bytes=request % _INQUIRY_FLAG * REQUEST_STEP_BYTES,
+            request_bytes=REQUEST_SIZES_BYTES[request % _INQUIRY_FLAG],
             is_emergency=bool(request & _EMERGENCY_FLAG),
             inquiry_age_s=body[offset + 1] if has_inquiry else 0,
         )

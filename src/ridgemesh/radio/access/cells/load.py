@@ -44,6 +44,10 @@ class CellLoad:
     def apply_plan(self, plan: RelayPlan, cell_overhead_s: float, now_s: float) -> None:
         self._work_share, self._work_updated_s = plan.utilization, now_s
         self._overhead_share = cell_overhead_s / plan.period_s
+        self.set_path(plan)
+
+    def set_path(self, plan: RelayPlan) -> None:
+        self.parent_price *= bool(plan.parent)
         self._path_cost, self._link_s = plan.path_cost, self._settings.link_message_s * bool(plan.parent)
 
     @property

@@ -16,7 +16,8 @@ _ANSWER_KINDS = PacketKind.PROOF, PacketKind.OUTSIDER_PROOF, PacketKind.LINK
 # As items of a handheld's frame.
 _PROOF_BYTES = 51
 _OUTSIDER_PROOF_BYTES = 82
-_FRAGMENT_BYTES = 120
+_FRAGMENT_BYTES = 130
+_ANSWERED_ATTEMPT_COUNT = 3  # Later attempts get an empty slot, because the handheld has probably left.
 
 
 class Candidate(NamedTuple):
@@ -59,6 +60,8 @@ def measure_bytes(candidates: list[Candidate]) -> int:
 
 def estimate_answer_bytes(packet: Packet, attempt_count: int) -> int:
     """Return the grant that a handheld probably needs after it has received `packet`."""
+    if attempt_count >= _ANSWERED_ATTEMPT_COUNT:
+        return 0
     if is_lookup_part(packet):
         return 0 if attempt_count else _FRAGMENT_BYTES
     if packet.kind is PacketKind.FRAGMENT and (position := packet.payload[3:4]):

@@ -1,6 +1,7 @@
 """The parent's side of a visit: it polls a child until neither has a backlog or the time is up."""
 
 import math
+from itertools import pairwise
 from typing import NamedTuple
 
 from ridgemesh.radio.access.cells.load import Activity
@@ -24,9 +25,10 @@ LINK_TIMEOUT_S = 40.0  # A packet without a report by then counts as lost. No se
 
 _POLL_COUNT_MAX = 4
 _RETRY_COUNT_MAX = 1
-_ABSENT_MISS_COUNT = 4  # After so many visits without a response, a child gets one short poll in each period.
+_ABSENT_MISS_COUNT = 6  # After so many appointments without a response, a child must join again.
+_JOINED_DEADLINE_SHARE = 0.4  # Of the period.
 _REPEATED_BYTES_MAX = 60  # A longer payload waits until a response shows that it was lost.
-_GRANT_BYTES_MIN = 130
+_GRANT_BYTES_MIN = 136  # The longest packet.
 _GRANT_GAIN = 2.2  # Times the mean response. The grant sets the timeout, so a larger one wastes time.
 _RETRY_GRANT_SHARE = 0.3
 _FULL_GRANT_BYTES = 60
@@ -34,7 +36,7 @@ _MEAN_GAIN = 1 / 8
 # A long frame on a weak link can overlap an interferer's frame every time, which lengthens the backlog.
 _SHRINK_FACTOR = 0.6
 _GROWTH_BYTES = 40
-_LIMIT_BYTES_MIN = 135
+_LIMIT_BYTES_MIN = _GRANT_BYTES_MIN
 _DELAY_MAX_S = 1.4  # Of the next child, by a further poll.
 _DEADLINE_MARGIN_S = 0.05
 _OVERRUN_S = 1.5  # A response may end this long after the child's deadline.
@@ -53,6 +55,11 @@ class _Child(NamedTuple):
     history: int = 0  # Bit i is set if the response to poll `sequence - i` was accepted.
     miss_count: int = 0
     needs_beacon: bool = True
+
+
+def compute_joined_deadline_s(period_s: float) -> float:
+    """Return the deadline of an appointment that no plan has."""
+    return _JOINED_DEADLINE_SHARE * period_s
 
 
 def split_entries(
@@ -80,15 +87,44 @@ class Poller:
         self._has_beacon = self._has_backlog = self._may_continue = self._awaits_response = False
 
     def apply_plan(self, plan: RelayPlan, elapsed_s: float) -> None:
-        """Start with the first appointments after `elapsed_s` from the origin."""
-        self._period_s, self._frequency, self.child = plan.period_s, plan.frequency, 0
+        self._frequency, self.child = plan.frequency, 0
         self._children.clear()
-        for child, offset_s, deadline_s in plan.children:
-            period_index = max(math.ceil((elapsed_s - offset_s) / plan.period_s), 0)
-            self._children.put_record(_Child(child, offset_s, deadline_s, period_index))
+        for appointment in plan.children:
+            self._children.put_record(_Child(*appointment, 0))
+        self.restart_periods(plan.period_s, elapsed_s)
+
+    def restart_periods(self, period_s: float, elapsed_s: float) -> None:
+        """Continue with the first appointments after `elapsed_s` from the origin."""
+        self._period_s = period_s
+        for child in self._children:
+            self._children.put_record(child._replace(period_index=self._find_period_index(child, elapsed_s)))
+
+    def _find_period_index(self, child: _Child, elapsed_s: float) -> int:
+        return max(math.ceil((elapsed_s - child.offset_s) / self._period_s), 0)
 
     def has_child(self, address: int) -> bool:
-        return self._children.get_record(address) is not None
+        child = self._children.get_record(address)
+        return child is not None and child.miss_count < _ABSENT_MISS_COUNT
+
+    def add_child(self, address: int, own_offset_s: float | None, elapsed_s: float) -> None:
+        """Give a relay that asks to join its earlier appointment, or one in the longest gap of the period."""
+        if (child := self._children.get_record(address)) is None:
+            absent_children = [other.address for other in self._children if not self.has_child(other.address)]
+            if self._children.is_full and not absent_children:
+                return
+            if self._children.is_full:
+                self._children.remove_record(absent_children[-1])
+            period_s = self._period_s
+            offsets_s = [
+                other.offset_s % period_s for other in self._children if self.has_child(other.address)
+            ]
+            offsets_s = sorted(offsets_s + ([] if own_offset_s is None else [own_offset_s])) or [0.0]
+            gap_s, start_s = max(
+                (end - start, start) for start, end in pairwise([*offsets_s, offsets_s[0] + period_s])
+            )
+            child = _Child(address, (start_s + gap_s / 2) % period_s, compute_joined_deadline_s(period_s), 0)
+        period_index = self._find_period_index(child, elapsed_s)
+        self._children.put_record(child._replace(period_index=period_index, miss_count=0, needs_beacon=True))
 
     def request_beacons(self) -> None:
         for child in self._children:
@@ -102,7 +138,7 @@ class Poller:
         appointments = (
             (origin_s + self._get_due_s(child), child.address)
             for child in self._children
-            if child.address != self.child
+            if child.address != self.child and child.miss_count < _ABSENT_MISS_COUNT
         )
         return min(appointments, default=(math.inf, 0))
 
@@ -127,7 +163,7 @@ class Poller:
         station.load.activity_s[Activity.POLL_TIMEOUT] += now_s - self._poll_end_s
         self._failure_count += 1
         self._awaits_response = False
-        self._may_continue = self._failure_count <= _RETRY_COUNT_MAX and child.miss_count < _ABSENT_MISS_COUNT
+        self._may_continue = self._failure_count <= _RETRY_COUNT_MAX
         entries = [e for e in station.list_sent_entries(child.address) if e.frame_ids[-1] == child.sequence]
         if sum(entry.payload_bytes for entry in entries) > _REPEATED_BYTES_MAX:
             entries = [entry for entry in entries if entry.is_emergency]
@@ -186,6 +222,7 @@ class Poller:
             history=child.history,
             price=station.load.link_price,
             frequency=self._frequency,
+            period_s=self._period_s,
             lateness_s=max(now_s - due_s, 0),
             grant_bytes=grant_bytes,
             has_backlog=self._has_backlog,
@@ -212,8 +249,7 @@ class Poller:
         if self._poll_count > self._failure_count:  # The child has just reported its backlog.
             return child.backlog_bytes
         demand_bytes = max(_GRANT_BYTES_MIN, child.backlog_bytes + _GRANT_GAIN * child.mean_response_bytes)
-        is_retry = self._failure_count or child.miss_count >= _ABSENT_MISS_COUNT
-        return round(demand_bytes * (_RETRY_GRANT_SHARE if is_retry else 1))
+        return round(demand_bytes * (_RETRY_GRANT_SHARE if self._failure_count else 1))
 
     def _record_airtime(self, activity: Activity, header_bytes: int, frame_bytes: int) -> None:
         activity_s, get_airtime_s = self._station.load.activity_s, self._station.timing.get_airtime_s
@@ -228,12 +264,13 @@ class Poller:
     def receive_response(self, frame: Frame, header: ResponseHeader, frame_bytes: int, now_s: float) -> None:
         """A late response still delivers its packets, but only that to the last poll advances an exchange."""
         station, child = self._station, self._children.get_record(frame.sender)
-        if child is None:
-            return
+        assert child is not None
         age = (child.sequence - header.sequence) % POLL_SEQUENCE_MODULUS
-        is_accepted = station.forwarder.accept_hops(frame, now_s)
+        is_accepted = station.accept_hops(frame, now_s)
         taken, lost = split_entries(station.list_sent_entries(child.address), header.sequence, header.history)
-        station.link.settle_entries(taken, [] if age else lost, child.address, now_s)
+        station.link.settle_entries(
+            station.retain_messages(taken, now_s), [] if age else lost, child.address, now_s
+        )
         child = child._replace(
             history=(child.history | is_accepted << age) & HISTORY_MASK,
             backlog_bytes=header.backlog_bytes,

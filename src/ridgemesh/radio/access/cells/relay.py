@@ -1,5 +1,6 @@
-"""Channel access at a relay that can use cells: its plan, and when it follows that plan."""
+"""Channel access at a relay that can use cells: when it follows its plan, and how it finds another parent."""
 
+import math
 from typing import Any
 
 from ridgemesh.radio.access.cells.congestion import CellCongestionControl
@@ -7,59 +8,169 @@ from ridgemesh.radio.access.cells.load import Activity
 from ridgemesh.radio.access.cells.plan import PLAN_BYTES_MAX, RelayPlan, encode_relay_plan, parse_relay_plan
 from ridgemesh.radio.access.cells.schedule import RelaySchedule
 from ridgemesh.radio.access.cells.station import Station
-from ridgemesh.radio.access.cells.switch import SwitchingAccess
+from ridgemesh.radio.access.cells.switch import SEARCH_INTERVAL_MAX_S, AccessMode, SwitchingAccess
 from ridgemesh.radio.access.interface import RadioParts
-from ridgemesh.radio.wire.cell_headers import DELAY_MAX_S, CellAnnouncement
+from ridgemesh.radio.wire.cell_headers import CellAnnouncement, CellHeader
 from ridgemesh.radio.wire.frame import Frame
 
 _ANNOUNCEMENT_LEAD_S = 110.0
 _ANNOUNCEMENT_INTERVAL_S = 5.0, 30.0
+_ANNOUNCEMENT_DELAY_MIN_S = 2.0
+_LATE_START_MAX_S = 20.0  # Later, the parent has stopped its polls, so a relay must join.
+_PLAN_CHECK_INTERVAL_S = 5.0  # The mesh time jumps when a relay that has just started learns it.
+_REJOIN_INTERVAL_S = 200.0  # While it has a plan, but an uplink only in contention.
+_RESTART_DELAY_S = 60.0  # A root whose uplink has returned announces its cell for this long.
+_UPLINK_TIMEOUT_S = 40.0
+_ROUTE_TIMEOUT_S = 120.0  # From a change of the parent until its route must be usable.
+_JOIN_MARGIN_DB = 5.0  # Until the search has lasted `_SELECTIVE_SEARCH_S`.
+_SELECTIVE_SEARCH_S = 40.0
+_UNPLANNED_PERIOD_S = 15.0  # Until the first poll states the period.
+_UNPLANNED_PATH_COST = 1.0
 
 
 class RelayCellAccess(SwitchingAccess):
+    """A relay without a working parent joins any cell that has an uplink, even if it has no plan."""
+
     def __init__(self, parts: RadioParts, congestion: CellCongestionControl, now_s: float) -> None:
         super().__init__(parts, congestion, now_s)
         self._station = Station(parts, self._modem)
         self._schedule = RelaySchedule(self._station)
         self._plan_buffer = parts.context.arena.allocate_buffer("cell_plan", PLAN_BYTES_MAX)
-        self._plan_bytes = 0
+        self._plan_bytes = self._failed_parent = 0
+        self._is_plan_due = False  # Whether the plan's `effective_s` has passed.
+        self._rejoin_s = now_s
+        self._restart_s = self._uplink_timeout_s = math.inf
 
     @property
     def plan(self) -> RelayPlan | None:
         return parse_relay_plan(bytes(self._plan_buffer[: self._plan_bytes])) if self._plan_bytes else None
 
+    def _get_due_plan(self) -> RelayPlan | None:
+        plan = self.plan if self._is_plan_due else None
+        return None if plan is None or plan.is_withdrawal else plan
+
     def install_plan(self, plan: RelayPlan, now_s: float) -> None:
         for frequency in plan.frequency, plan.parent_frequency, plan.backup_frequency:
             self._parts.context.parameters.check_frequency(frequency)
         data = encode_relay_plan(plan)
-        self._plan_buffer[: len(data)], self._plan_bytes = data, len(data)
-        self._switch_due_s = now_s + self._parts.context.draw_delay_s(0, _ANNOUNCEMENT_INTERVAL_S[1])
+        if data != self._plan_buffer[: self._plan_bytes]:
+            self._plan_buffer[: len(data)], self._plan_bytes = data, len(data)
+            self._is_plan_due, self._restart_s = False, math.inf
+            self._change_due_s = now_s + self._parts.context.draw_delay_s(0, _PLAN_CHECK_INTERVAL_S)
 
-    def _switch_mode(self, now_s: float) -> bytes | None:
-        plan, station = self.plan, self._station
+    def _handle_change_timer(self, now_s: float) -> bytes | None:
+        plan, context = self.plan, self._parts.context
         assert plan is not None
-        delay_s = plan.effective_s - station.context.clock.get_mesh_time_s(now_s)
-        if not self.is_in_cell:
+        effective_s = now_s + plan.effective_s - context.clock.get_mesh_time_s(now_s)
+        start_s = self._restart_s if self._is_plan_due else effective_s
+        if start_s - now_s > _ANNOUNCEMENT_LEAD_S:
+            self._change_due_s = now_s + context.draw_delay_s(0, _PLAN_CHECK_INTERVAL_S)
+        elif start_s > now_s:
+            self._change_due_s = min(now_s + context.draw_delay_s(*_ANNOUNCEMENT_INTERVAL_S), start_s + 1e-3)
+            return self._announce_plan(plan, start_s - now_s, now_s)
+        else:
+            self._is_plan_due, self._restart_s = True, math.inf
+            if plan.is_withdrawal:
+                self._enter_contention(now_s)
+            elif plan.parent and now_s > start_s + _LATE_START_MAX_S:
+                self._start_search(now_s)
+            else:
+                self._start_plan(plan, effective_s, now_s)
+        return None
+
+    def _announce_plan(self, plan: RelayPlan, delay_s: float, now_s: float) -> bytes | None:
+        station, is_in_cell = self._station, self._mode is AccessMode.CELL
+        if delay_s < _ANNOUNCEMENT_DELAY_MIN_S:
+            return None
+        if not (is_in_cell or plan.is_withdrawal):
             station.load.apply_plan(plan, self._schedule.cell_overhead_s, now_s)
-        if delay_s <= 0:
-            self._enter_cells(now_s)
-            station.router.set_preferred_parent(plan.parent, now_s)
-            self._schedule.apply_plan(plan, now_s + delay_s, now_s)
+        header = CellAnnouncement(station.load.cell_price, plan.frequency, int(delay_s), plan.is_withdrawal)
+        if is_in_cell and (plan.is_withdrawal or plan.frequency != self._schedule.frequency):
+            self._schedule.announce_change(header, now_s + delay_s)
+        if self._mode is not AccessMode.CONTENTION or plan.is_withdrawal:
             return None
-        interval_s = station.context.draw_delay_s(*_ANNOUNCEMENT_INTERVAL_S)
-        self._switch_due_s = now_s + min(interval_s, delay_s + 1e-3)
-        if self.is_in_cell or not 2 < delay_s < _ANNOUNCEMENT_LEAD_S:
-            return None
-        header = CellAnnouncement(station.load.cell_price, plan.frequency, min(int(delay_s), DELAY_MAX_S))
         data = station.seal_frame(header, (), None, now_s)
         self._modem.send_frame(data, now_s, senses_carrier=True)
         return data
+
+    def _start_plan(self, plan: RelayPlan, origin_s: float, now_s: float) -> None:
+        if self._mode is not AccessMode.CELL:
+            self._station.load.apply_plan(plan, self._schedule.cell_overhead_s, now_s)
+        self._station.load.set_path(plan)
+        self._enter_cell()
+        self._uplink_timeout_s = now_s + (_ROUTE_TIMEOUT_S if plan.parent else _UPLINK_TIMEOUT_S)
+        self._set_parent(plan.parent, now_s)
+        self._schedule.apply_plan(plan, origin_s, now_s)
+
+    def _set_parent(self, parent: int, now_s: float) -> None:
+        """No neighbor has the relay's own address, so with that, routing chooses no parent."""
+        self._parts.router.set_preferred_parent(parent or self._parts.context.own_address, now_s)
+        self._parts.link.update_timers(now_s)
+
+    def _get_search_interval_limit_s(self, now_s: float) -> float:
+        if not self._parts.router.has_uplink:
+            self._rejoin_s = now_s + _REJOIN_INTERVAL_S  # A returning root announces its cell meanwhile.
+            return SEARCH_INTERVAL_MAX_S
+        plan = self._get_due_plan()
+        is_due = plan and plan.parent and self._restart_s == math.inf and now_s >= self._rejoin_s
+        return _REJOIN_INTERVAL_S if is_due else math.inf
+
+    def _handle_search_timer(self, now_s: float) -> None:
+        if not self._station.router.has_own_uplink:
+            super()._handle_search_timer(now_s)
+            return
+        was_in_contention = self._mode is AccessMode.CONTENTION
+        self._enter_contention(now_s)
+        if self._get_due_plan() and self._restart_s == math.inf:
+            self._restart_s, self._change_due_s = now_s + _RESTART_DELAY_S * was_in_contention, now_s
+
+    def _list_likely_frequencies(self, now_s: float) -> list[int]:
+        """The current and the planned parent come first, and then the backup."""
+        plan, visitor = self._get_due_plan(), self._schedule.visitor
+        frequencies = [visitor.frequency] if visitor.parent else []
+        if plan:
+            frequencies += [plan.parent_frequency] * bool(plan.parent)
+            frequencies += [plan.backup_frequency] * bool(plan.backup_parent)
+        return frequencies
+
+    def _start_search(self, now_s: float) -> None:
+        self._failed_parent = 0
+        if self._mode is AccessMode.CELL:
+            self._set_parent(0, now_s)
+        super()._start_search(now_s)
+
+    def _join_parent(self, parent: int, header: CellHeader, now_s: float) -> None:
+        """A relay without a plan takes any other frequency than that of `parent`."""
+        context, plan = self._parts.context, self._get_due_plan()
+        if plan is None:
+            count = context.parameters.frequency_count
+            frequency = (header.frequency + context.random.randrange(1, count)) % count
+            frequency = self._schedule.frequency if self._schedule.has_started else frequency
+            plan = RelayPlan(0, 0, frequency, _UNPLANNED_PERIOD_S)
+        deadline_s = plan.appointment.deadline_s if plan.appointment and parent == plan.parent else 0.0
+        if parent != plan.parent:
+            plan = plan._replace(parent=parent, path_cost=header.price + _UNPLANNED_PATH_COST)
+        self._start_plan(plan, now_s, now_s)
+        self._schedule.visitor.join_parent(parent, header.frequency, deadline_s, now_s)
 
     def _get_cell_timer(self) -> float:
         return self._schedule.get_timer()
 
     def _handle_cell_timer(self, now_s: float) -> bytes | None:
-        return self._schedule.handle_timer(now_s)
+        router, visitor = self._station.router, self._schedule.visitor
+        if router.has_uplink:
+            self._uplink_timeout_s = now_s + _UPLINK_TIMEOUT_S
+        if visitor.parent and router.has_own_uplink:
+            self._handle_search_timer(now_s)
+        elif visitor.has_lost_parent and not visitor.has_been_polled and self._search_frequencies:
+            self._failed_parent = visitor.parent
+            self._set_parent(0, now_s)
+            self._continue_search(now_s)
+        elif visitor.has_lost_parent or now_s >= self._uplink_timeout_s:
+            self._start_search(now_s)
+        else:
+            return self._schedule.handle_timer(now_s)
+        return None
 
     def _handle_frame_end(self, now_s: float) -> None:
         self._schedule.handle_frame_end(now_s)
@@ -67,8 +178,37 @@ class RelayCellAccess(SwitchingAccess):
     def _receive_scheduled_frame(
         self, frame: Frame, data: bytes, margin_db: float | None, now_s: float
     ) -> None:
-        if self.is_in_cell:
+        header = frame.header
+        if isinstance(header, CellHeader) and self._is_parent_candidate(frame, header, margin_db, now_s):
+            self._join_parent(frame.sender, header, now_s)
+        if self._mode is AccessMode.CELL:
             self._schedule.receive_frame(frame, len(data), margin_db, now_s)
+        elif isinstance(header, CellAnnouncement) and self._restart_s == math.inf:
+            plan = self._get_due_plan()
+            if plan and plan.parent == frame.sender:  # The whole tree restarts with its root.
+                self._restart_s, self._change_due_s = now_s + header.delay_s, now_s
+
+    def _is_parent_candidate(
+        self, frame: Frame, header: CellHeader, margin_db: float | None, now_s: float
+    ) -> bool:
+        assert frame.advertisement is not None
+        router, plan = self._station.router, self._get_due_plan()
+        is_usable = frame.advertisement.has_uplink and frame.sender != self._failed_parent
+        if (
+            self._mode is AccessMode.CELL
+            or not is_usable
+            or router.has_own_uplink
+            or header.frequency >= self._parts.context.parameters.frequency_count
+        ):
+            return False
+        if plan and frame.sender == plan.parent:
+            return True
+        if self._mode is AccessMode.CONTENTION:
+            return frame.sender == router.parent and self._change_due_s == math.inf
+        if router.tree.find_path(frame.sender):  # A relay below this one has not noticed the loss yet.
+            return False
+        is_selective = now_s < self._search_start_s + _SELECTIVE_SEARCH_S
+        return margin_db is None or margin_db >= _JOIN_MARGIN_DB or not is_selective
 
     def get_status(self, now_s: float) -> dict[str, Any]:
         status, load = super().get_status(now_s), self._station.load
@@ -77,4 +217,6 @@ class RelayCellAccess(SwitchingAccess):
             "price": round(load.cell_price, 2),
             "activity_s": {item.name.lower(): round(load.activity_s[item], 1) for item in Activity},
         }
+        if self._mode is AccessMode.CELL:
+            status["cell"]["frequency"] = self._schedule.frequency
         return status

@@ -10,7 +10,13 @@ from ridgemesh.radio.access.cells.timing import CELL_HEADER_BYTES
 from ridgemesh.radio.access.cells.visits import Visitor
 from ridgemesh.radio.access.cells.windows import WINDOW_MIN_S, CellServer
 from ridgemesh.radio.link.queue import QueueEntry
-from ridgemesh.radio.wire.cell_headers import CellHeader, PollHeader, ResponseHeader, SlotHeader
+from ridgemesh.radio.wire.cell_headers import (
+    CellAnnouncement,
+    CellHeader,
+    PollHeader,
+    ResponseHeader,
+    SlotHeader,
+)
 from ridgemesh.radio.wire.frame import PACKET_OVERHEAD_BYTES_MAX, Frame, get_frame_id
 
 # After so many periods without a cell frame, or of a packet's or request's wait, the children wait instead.
@@ -28,13 +34,16 @@ class RelaySchedule:
         self._station = station
         self._poller, self._cell = Poller(station), CellServer(station)
         self.visitor = Visitor(station)
-        self._frequency, self._period_s = 0, 0.0
+        self.frequency = 0
+        self.has_started = False
+        self._announcement: CellAnnouncement | None = None  # It follows the next window.
+        self._announced_s = 0.0
         self._idle_end_s = self._forced_s = -math.inf
         self.cell_overhead_s = station.timing.get_airtime_s(CELL_HEADER_BYTES) + station.timing.latency_max_s
 
     def apply_plan(self, plan: RelayPlan, origin_s: float, now_s: float) -> None:
         """`origin_s` is the node's time at which the plan's first period started."""
-        self._frequency, self._period_s = plan.frequency, plan.period_s
+        self.frequency, self.has_started, self._announcement = plan.frequency, True, None
         self._idle_end_s = self._cell.sent_s = now_s
         self.visitor.apply_plan(plan, origin_s, now_s)
         self._poller.apply_plan(plan, now_s - origin_s)
@@ -43,6 +52,9 @@ class RelaySchedule:
             if not self._poller.has_child(child):
                 tree.remove_relay(child)
         self._station.modem.change_frequency(plan.frequency, now_s)
+
+    def announce_change(self, announcement: CellAnnouncement, change_s: float) -> None:
+        self._announcement, self._announced_s = announcement, change_s
 
     def get_timer(self) -> float:
         if self.visitor.is_visiting:
@@ -58,7 +70,7 @@ class RelaySchedule:
         if visitor.is_visiting:
             data = visitor.handle_timer(now_s)
             if not visitor.is_visiting:
-                self._station.modem.change_frequency(self._frequency, now_s)
+                self._station.modem.change_frequency(self.frequency, now_s)
             return data
         if poller.child:
             return poller.handle_timer(visitor.origin_s, visitor.departure_s, now_s)
@@ -71,23 +83,24 @@ class RelaySchedule:
         station, cell, departure_s = self._station, self._cell, self.visitor.departure_s
         due_s, child = self._poller.find_next_child(self.visitor.origin_s)
         cell.repeat_unconfirmed_proofs(now_s)
+        cell.handle_unanswered_packets(now_s)
         entries = station.link.list_sendable_entries(now_s)
         cell_entries = [entry for entry in entries if not station.context.is_relay(entry.next_hop)]
-        starved_s, limit_s = _STARVED_PERIOD_COUNT * self._period_s, due_s
+        starved_s, limit_s = _STARVED_PERIOD_COUNT * self.visitor.period_s, due_s
         if due_s < now_s + _FORCED_WINDOW_S and (
             now_s - cell.sent_s > starved_s
             or (
-                now_s - self._forced_s > self._period_s
+                now_s - self._forced_s > self.visitor.period_s
                 and (cell.measure_wait_s(cell_entries, now_s) > starved_s or cell.has_emergency(cell_entries))
             )
         ):
             self._forced_s, limit_s = now_s, now_s + _FORCED_WINDOW_S
-        limit_s = min(limit_s, departure_s, now_s + _AVAILABLE_PERIOD_COUNT_MAX * self._period_s)
+        limit_s = min(limit_s, departure_s, now_s + _AVAILABLE_PERIOD_COUNT_MAX * self.visitor.period_s)
         if limit_s - now_s >= self.cell_overhead_s + WINDOW_MIN_S:
             if data := self._send_unscheduled_frame(entries, limit_s, now_s):
                 return data
             data, has_beacon = cell.send_frame(
-                cell_entries, self._frequency, station.is_full(entries), starved_s, limit_s, now_s
+                cell_entries, self.frequency, station.is_full(entries), starved_s, limit_s, now_s
             )
             if has_beacon:
                 self._poller.request_beacons()
@@ -109,6 +122,9 @@ class RelaySchedule:
         if self._idle_end_s != self._cell.window_end_s or now_s + frame_s > limit_s:
             return None
         data = station.transceiver.take_standalone_frame(now_s)
+        if self._announcement and not data:
+            header = self._announcement._replace(delay_s=max(int(self._announced_s - now_s), 0))
+            data, self._announcement = station.seal_frame(header, (), None, now_s), None
         guests = [
             entry.next_hop
             for entry in entries
@@ -132,15 +148,20 @@ class RelaySchedule:
         return data
 
     def receive_frame(self, frame: Frame, frame_bytes: int, margin_db: float | None, now_s: float) -> None:
-        header, own_address = frame.header, self._station.context.own_address
+        header, own_address, visitor = frame.header, self._station.context.own_address, self.visitor
         if isinstance(header, SlotHeader):
             if header.relay == own_address:
                 self._cell.receive_slot(frame, header, margin_db, now_s)
         elif isinstance(header, ResponseHeader):
-            if header.parent == own_address:
+            if header.parent != own_address:
+                return
+            if self._poller.has_child(frame.sender):
                 self._poller.receive_response(frame, header, frame_bytes, now_s)
+            elif frame.sender != visitor.parent and frame.sender != self._poller.child:
+                self._poller.add_child(frame.sender, visitor.offset_s, now_s - visitor.origin_s)
         elif frame.sender == self.visitor.parent:
             if isinstance(header, PollHeader) and header.child == own_address:
-                self.visitor.receive_poll(frame, header, frame_bytes, now_s)
+                if visitor.receive_poll(frame, header, frame_bytes, now_s):
+                    self._poller.restart_periods(visitor.period_s, now_s - visitor.origin_s)
             elif isinstance(header, CellHeader):
                 self.visitor.receive_cell_frame(header, now_s)

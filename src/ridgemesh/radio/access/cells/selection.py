@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from random import Random
 
 from ridgemesh.radio.planning.costs import PlannerSettings
+from ridgemesh.radio.wire.cell_headers import CellAnnouncement, CellHeader, PollHeader
 
 _LEVEL_MEMORY_S = 40.0
 _FADE_DB_PER_S = 0.005
@@ -46,17 +47,25 @@ class CellTable:
         self._scan_index = random.randrange(frequency_count)
 
     def record_frame(
-        self, relay: int, frequency: int, price: float, is_poll: bool, margin_db: float | None, now_s: float
+        self,
+        relay: int,
+        header: CellHeader | PollHeader | CellAnnouncement,
+        margin_db: float | None,
+        now_s: float,
     ) -> KnownCell:
         margin_db = _UNREPORTED_MARGIN_DB if margin_db is None else margin_db
         if (cell := self.cells.get(relay)) is None:
-            cell = self.cells[relay] = KnownCell(frequency, price + _POLL_PRICE_OFFSET, margin_db, now_s)
+            cell = self.cells[relay] = KnownCell(
+                header.frequency, header.price + _POLL_PRICE_OFFSET, margin_db, now_s
+            )
         cell.margin_db += (1 - math.exp((cell.heard_s - now_s) / _LEVEL_MEMORY_S)) * (
             margin_db - cell.margin_db
         )
-        cell.frequency, cell.heard_s = frequency, now_s
-        if not is_poll:
-            cell.price = price
+        cell.heard_s = now_s
+        if not isinstance(header, CellAnnouncement):
+            cell.frequency = header.frequency
+        if not isinstance(header, PollHeader):
+            cell.price = header.price
         return cell
 
     def compute_cost(self, cell: KnownCell, now_s: float) -> float:
@@ -86,17 +95,7 @@ class CellTable:
         self._scan_index = (self._scan_index + 1) % self._frequency_count
         return self._scan_index
 
-    def list_search_frequencies(self, now_s: float) -> list[int]:
-        """Return those of the known relays by cost, then the others. Every third is one of the best two."""
+    def list_known_frequencies(self, now_s: float) -> list[int]:
+        """Return the frequency of each relay that was heard lately, the cheapest first."""
         cells = [cell for cell in self.cells.values() if now_s - cell.heard_s < 2 * _SCANNED_AGE_MAX_S]
-        cells.sort(key=lambda cell: self.compute_cost(cell, now_s))
-        known = list(dict.fromkeys(cell.frequency for cell in cells))
-        count, frequencies = self._frequency_count, known.copy()
-        others = [
-            other for index in range(count) if (other := (self._scan_index + index) % count) not in known
-        ]
-        for index, frequency in enumerate(others):
-            frequencies.append(frequency)
-            if known and index % 2:
-                frequencies.append(known[index // 2 % min(len(known), 2)])
-        return frequencies
+        return [cell.frequency for cell in sorted(cells, key=lambda cell: self.compute_cost(cell, now_s))]

@@ -26,7 +26,7 @@ from ridgemesh.radio.wire.frame import Frame
 _BLOCK_COUNT = 12
 _BACKOFF_SLOT_COUNT = 3.0
 _BACKOFF_GROWTH = 1.41  # For each failure. Each congestion level doubles the backoff too.
-_FAILURE_COUNT_MAX = 8
+_FAILURE_COUNT_MAX = 4
 _GRANT_TIMEOUT_S = 30.0
 _ACK_TIMEOUT_S = 60.0  # The next cell frame nearly always settles a packet sooner.
 _LATENESS_MAX_S = 0.03  # A host that wakes later leaves its slot unused.
@@ -73,7 +73,7 @@ class SlotClient:
         self._grant_bytes: int | None = None  # Of the slot at `slot_s`, unless that is for random access.
         self._sent_frames: list[_SentFrame] = []  # Those that await feedback.
         self._may_contend = False  # In the current window.
-        self._failure_count = 0
+        self.failure_count = 0  # Of the frames since the last acknowledged one.
         self._skip_count: int | None = None  # The slots that remain of a backoff.
         self._grant_timeout_s = -math.inf
         self._has_requested_emergency = False
@@ -135,7 +135,7 @@ class SlotClient:
         lost_ids, pending_frames = [], []
         for sent in self._sent_frames:
             if sent.frame_id in frame.acks or (sent.header.request_bytes and self._grant_bytes):
-                self._failure_count = 0
+                self.failure_count = 0
                 if sent.header.request_bytes:
                     self._grant_timeout_s = now_s + _GRANT_TIMEOUT_S
                     self._has_requested_emergency = sent.header.is_emergency
@@ -144,8 +144,8 @@ class SlotClient:
                 lost_ids.append(sent.frame_id)
             elif written_s > sent.received_s:
                 lost_ids.append(sent.frame_id)
-                self._failure_count += not sent.header.is_granted
-                self.cell.record_misses(self._failure_count > 1 or sent.header.is_granted, 0, now_s)
+                self.failure_count += not sent.header.is_granted
+                self.cell.record_misses(self.failure_count > 1 or sent.header.is_granted, 0, now_s)
             else:
                 pending_frames.append(sent)
         self._sent_frames = pending_frames
@@ -165,10 +165,10 @@ class SlotClient:
             return
         if self._link.emergency_due_s <= now_s:
             # The first attempt takes one of the next two slots, which other handhelds choose no more often.
-            self._skip_count = self._context.random.randrange(min(2 + self._failure_count, slot_count))
+            self._skip_count = self._context.random.randrange(min(2 + self.failure_count, slot_count))
         elif self._skip_count is None:
             backoff_count = _BACKOFF_SLOT_COUNT * _BACKOFF_GROWTH ** min(
-                self._failure_count, _FAILURE_COUNT_MAX
+                self.failure_count, _FAILURE_COUNT_MAX
             )
             backoff_count *= math.exp2(window.congestion_level)
             self._skip_count = int(self._context.random.random() * max(slot_count, backoff_count))
@@ -200,12 +200,14 @@ class SlotClient:
         selected, omitted = fill_frame(self._list_candidates(now_s), limit_bytes - bool(inquiry_age_s))
         if is_late or not (is_granted or selected or omitted or inquiry_age_s):
             return None
-        request_bytes_max = min(REQUEST_BYTES_MAX, self._context.parameters.mtu_bytes - SLOT_HEADER_BYTES - 6)
+        request_bytes_max = min(
+            REQUEST_BYTES_MAX, self._context.parameters.mtu_bytes - SLOT_HEADER_BYTES - 10
+        )
         header = SlotHeader(
             self.relay,
             self.window.sequence % SLOT_SEQUENCE_MODULUS,
             is_granted,
-            is_retry=self._failure_count > 0,
+            is_retry=self.failure_count > 0,
             request_bytes=min(measure_bytes(fill_frame(omitted, request_bytes_max)[0]), request_bytes_max),
             is_emergency=any(item.entry.is_emergency for item in omitted),
             inquiry_age_s=inquiry_age_s,

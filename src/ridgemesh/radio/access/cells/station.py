@@ -2,6 +2,7 @@
 
 from collections.abc import Sequence
 
+from ridgemesh.core.radio_packet import PacketKind
 from ridgemesh.radio.access.cells.load import CellLoad
 from ridgemesh.radio.access.cells.modem import TunedModem
 from ridgemesh.radio.access.cells.packets import Candidate, create_candidate
@@ -17,6 +18,7 @@ from ridgemesh.radio.wire.routing_items import Beacon, encode_beacon
 _RELAY_BACKLOG_BYTES_MAX = 900
 _ROOT_BACKLOG_BYTES_MAX = 1500
 _BEACON_ITEM_BYTES = 2
+_RETENTION_S = 180.0  # By then, its sender repeats it.
 
 
 def measure_beacon_bytes(beacon: Beacon | None) -> int:
@@ -37,6 +39,30 @@ class Station:
 
     def list_sent_entries(self, next_hop: int) -> list[QueueEntry]:
         return [entry for entry in self.link.list_entries(EntryState.SENT) if entry.next_hop == next_hop]
+
+    def retain_messages(self, entries: list[QueueEntry], now_s: float) -> list[QueueEntry]:
+        """Return those of the downward `entries` that need not stay queued after their last attempt.
+
+        A handheld hears only one cell, so one that moves misses what is on its way to the previous cell.
+        A root therefore retains each message until a proof passes, and routing redirects it after a move.
+        """
+        messages = [e for e in entries if e.kind == PacketKind.MESSAGE and self.router.has_own_uplink]
+        for entry in messages:
+            self.link.queue.store_entry(entry._replace(state=EntryState.RETAINED, due_s=now_s + _RETENTION_S))
+        if messages:
+            self.link.update_timers(now_s)
+        return [entry for entry in entries if entry not in messages]
+
+    def accept_hops(self, frame: Frame, now_s: float) -> bool:
+        """Take the upward packets of `frame`, and return whether all found room."""
+        for hop in frame.hops if self.router.has_own_uplink else ():
+            if hop.packet.kind is PacketKind.PROOF:
+                entries = self.link.list_entries(EntryState.RETAINED)
+                messages = [
+                    e for e in entries if e.is_retained_message and e.destination == hop.packet.source
+                ]
+                self.link.remove_entries(messages[:1], now_s)
+        return self.forwarder.accept_hops(frame, now_s)
 
     def is_full(self, sendable_entries: list[QueueEntry]) -> bool:
         is_root = not self.router.parent

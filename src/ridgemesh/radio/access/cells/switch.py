@@ -1,19 +1,29 @@
-"""The change between contention and cells, which handhelds and relays have in common."""
+"""The changes between contention, cells and the search for a cell, common to handhelds and relays."""
 
 import math
 from abc import ABC, abstractmethod
+from contextlib import suppress
+from enum import Enum
 from typing import Any
 
+from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.core.ports import RadioParameters
 from ridgemesh.radio.access.cells.congestion import CellCongestionControl
 from ridgemesh.radio.access.cells.modem import TunedModem
 from ridgemesh.radio.access.contention import ContentionAccess
 from ridgemesh.radio.access.interface import RadioParts
-from ridgemesh.radio.wire.frame import Frame
+from ridgemesh.radio.wire.frame import Frame, is_scheduled_frame, parse_frame
 
 FREQUENCY_COUNT_MIN = 3
 
 _CONTENTION_FRAME_TIMEOUT_S = 20.0
+_DWELL_S = 8.0  # On each frequency of a search.
+_SOLICITATION_TIMEOUT_S = 45.0
+_SOLICITATION_COUNT = 4
+# The interval between searches grows, because a district without cells needs all nodes on frequency 0.
+SEARCH_INTERVAL_MIN_S = 45.0
+SEARCH_INTERVAL_MAX_S = 1200.0
+_SEARCH_INTERVAL_GROWTH = 4
 
 
 def supports_cells(parameters: RadioParameters) -> bool:
@@ -25,40 +35,119 @@ def supports_cells(parameters: RadioParameters) -> bool:
     )
 
 
+def order_frequencies(likely_frequencies: list[int], all_frequencies: list[int]) -> list[int]:
+    """Return a search order that starts with `likely_frequencies`, and returns to their first two often."""
+    likely = list(dict.fromkeys(likely_frequencies))
+    frequencies = likely.copy()
+    for index, frequency in enumerate(other for other in all_frequencies if other not in likely):
+        frequencies.append(frequency)
+        if likely and index % 2:
+            frequencies.append(likely[index // 2 % min(len(likely), 2)])
+    return frequencies + likely[:1]
+
+
+class AccessMode(Enum):
+    CONTENTION = "contention"  # On frequency 0.
+    CELL = "cell"
+    SEARCH = "search"  # It listens on one frequency after another.
+    SOLICITATION = "solicitation"  # It asks a cell that the search has found for the mesh time.
+
+
+_CONTENDING_MODES = AccessMode.CONTENTION, AccessMode.SOLICITATION
+
+
 class SwitchingAccess(ABC):
-    """Implements `ChannelAccess`. A node starts in contention. `_switch_mode` is due at `_switch_due_s`."""
+    """Implements `ChannelAccess`. A node without an uplink searches from time to time.
+
+    A subclass sets `_change_due_s` for a change that a plan or an announcement has scheduled.
+    """
 
     def __init__(self, parts: RadioParts, congestion: CellCongestionControl, now_s: float) -> None:
-        parameters = parts.context.parameters
         self._parts, self._congestion = parts, congestion
-        self._modem = TunedModem(parts.port, parameters)
+        self._modem = TunedModem(parts.port, parts.context.parameters)
         self._contention = ContentionAccess(parts._replace(port=self._modem), congestion, now_s)
-        self._switch_due_s = math.inf
+        self._mode = AccessMode.CONTENTION
+        self._change_due_s = self._search_start_s = self._search_due_s = math.inf
         self._contention_end_s = -math.inf  # Until then, a frame of contention may be in the modem.
+        self._search_frequencies = b""
+        self._search_interval_s, self._search_end_s = 0.0, now_s
+        self._schedule_search(now_s)
 
-    @property
-    def is_in_cell(self) -> bool:
-        return self._congestion.is_in_cell
+    def _set_mode(self, mode: AccessMode) -> None:
+        self._mode, self._congestion.is_in_cell = mode, mode not in _CONTENDING_MODES
 
-    def _enter_cells(self, now_s: float) -> None:
-        self._congestion.is_in_cell, self._switch_due_s = True, math.inf
+    def _enter_cell(self) -> None:
+        self._set_mode(AccessMode.CELL)
+        self._search_due_s, self._search_interval_s = math.inf, 0.0
 
-    def _leave_cells(self, now_s: float) -> None:
-        self._congestion.is_in_cell = False
+    def _enter_contention(self, now_s: float) -> None:
+        self._set_mode(AccessMode.CONTENTION)
         self._modem.change_frequency(0, now_s)
         self._parts.router.set_preferred_parent(0, now_s)
+        self._parts.link.update_timers(now_s)
+        self._schedule_search(now_s)
+
+    def _schedule_search(self, now_s: float) -> None:
+        delay_s = self._parts.context.draw_delay_s(SEARCH_INTERVAL_MIN_S, 1.3 * SEARCH_INTERVAL_MIN_S)
+        self._search_due_s = now_s + delay_s
+
+    def _start_search(self, now_s: float) -> None:
+        context = self._parts.context
+        count = context.parameters.frequency_count
+        frequencies = order_frequencies(
+            self._list_likely_frequencies(now_s), context.random.sample(range(count), count)
+        )
+        self._search_frequencies, self._search_start_s = bytes(frequencies), now_s
+        self._continue_search(now_s)
+
+    def _continue_search(self, now_s: float) -> None:
+        if self._search_frequencies:
+            self._set_mode(AccessMode.SEARCH)
+            self._modem.change_frequency(self._search_frequencies[0], now_s)
+            self._search_frequencies, self._search_due_s = self._search_frequencies[1:], now_s + _DWELL_S
+        else:
+            self._enter_contention(now_s)
+            interval_s = max(_SEARCH_INTERVAL_GROWTH * self._search_interval_s, SEARCH_INTERVAL_MIN_S)
+            self._search_interval_s, self._search_end_s = min(interval_s, SEARCH_INTERVAL_MAX_S), now_s
+
+    def _handle_search_timer(self, now_s: float) -> None:
+        if self._mode is not AccessMode.CONTENTION:
+            self._continue_search(now_s)
+        elif (limit_s := self._get_search_interval_limit_s(now_s)) < math.inf and (
+            now_s >= self._search_end_s + min(self._search_interval_s, limit_s)
+        ):
+            self._start_search(now_s)
+        else:
+            self._schedule_search(now_s)
 
     def receive_bytes(self, data: bytes, margin_db: float | None, now_s: float) -> Frame | None:
-        if not self.is_in_cell:
+        if self._mode in _CONTENDING_MODES:
             return self._contention.receive_bytes(data, margin_db, now_s)
         frame = self._parts.transceiver.receive_frame(data, margin_db, now_s)
+        if frame is None and self._mode is AccessMode.SEARCH and is_scheduled_frame(data):
+            with suppress(MalformedPacketError):
+                self._solicit_time(parse_frame(data), now_s)
         return frame if frame and frame.update is None else None
+
+    def _solicit_time(self, frame: Frame, now_s: float) -> None:
+        """`frame` may be forged, which only delays the search. A node lacks the time after a boot."""
+        if (
+            frame.advertisement
+            and frame.advertisement.has_uplink
+            and self._parts.context.is_relay(frame.sender)
+        ):
+            self._set_mode(AccessMode.SOLICITATION)
+            self._search_due_s = now_s + _SOLICITATION_TIMEOUT_S
+            router = self._parts.router
+            router.set_preferred_parent(0, now_s)
+            router.solicitor.reset_backoff()
+            router.solicitor.start_soliciting(frame.sender, _SOLICITATION_COUNT, now_s)
 
     def handle_frame(self, frame: Frame, data: bytes, margin_db: float | None, now_s: float) -> None:
         if frame.header is None:
             self._contention.handle_frame(frame, data, margin_db, now_s)
             return
-        if not self.is_in_cell:  # A cell frame also acknowledges the frames of contention.
+        if self._mode in _CONTENDING_MODES:  # A cell frame also acknowledges the frames of contention.
             self._contention.handle_frame(frame._replace(hops=()), data, margin_db, now_s)
         self._receive_scheduled_frame(frame, data, margin_db, now_s)
 
@@ -76,20 +165,24 @@ class SwitchingAccess(ABC):
         self._contention.check_modem(now_s)
 
     def get_timer(self) -> float:
-        modem = self._modem
-        if modem.is_transmitting:
-            return modem.free_s
-        if self._congestion.is_in_cell:
-            return max(min(self._get_cell_timer(), self._switch_due_s), modem.free_s, self._contention_end_s)
-        switch_due_s = max(self._switch_due_s, self._contention_end_s)
-        return max(min(self._contention.get_timer(), switch_due_s), modem.free_s)
+        if self._modem.is_transmitting:
+            return self._modem.free_s
+        due_s = self._get_cell_timer() if self._mode is AccessMode.CELL else self._search_due_s
+        due_s = max(min(due_s, self._change_due_s), self._contention_end_s)
+        if self._mode in _CONTENDING_MODES:
+            due_s = min(due_s, self._contention.get_timer())
+        return max(due_s, self._modem.free_s)
 
     def send_due_frame(self, now_s: float) -> bytes | None:
         data = None
         while data is None and now_s >= self.get_timer():
-            if now_s >= max(self._switch_due_s, self._contention_end_s):
-                data = self._switch_mode(now_s)
-            elif self.is_in_cell:
+            is_free = now_s >= self._contention_end_s
+            if is_free and now_s >= self._change_due_s:
+                self._change_due_s = math.inf
+                data = self._handle_change_timer(now_s)
+            elif is_free and now_s >= self._search_due_s:
+                self._handle_search_timer(now_s)
+            elif self._mode is AccessMode.CELL:
                 data = self._handle_cell_timer(now_s)
             else:
                 if data := self._contention.send_due_frame(now_s):
@@ -100,14 +193,21 @@ class SwitchingAccess(ABC):
     def get_status(self, now_s: float) -> dict[str, Any]:
         status = self._contention.get_status(now_s)
         status["airtime_s"] = round(status["airtime_s"] + self._modem.airtime_s, 2)
-        return status | {"cell": {"is_active": self.is_in_cell, "frequency": self._modem.frequency}}
+        return status | {"cell": {"mode": self._mode.value, "frequency": self._modem.frequency}}
 
     def _handle_frame_end(self, now_s: float) -> None:  # noqa: B027
         """Handle the end of a frame that `TunedModem.send_frame` has sent."""
 
     @abstractmethod
-    def _switch_mode(self, now_s: float) -> bytes | None:
-        """Change the mode if it is time, and set `_switch_due_s`. Return any frame that announces it."""
+    def _handle_change_timer(self, now_s: float) -> bytes | None:
+        """Do what was due at `_change_due_s`, and return any frame that announces the change."""
+
+    @abstractmethod
+    def _get_search_interval_limit_s(self, now_s: float) -> float:
+        """Return the longest time in contention between two searches, or infinity if it needs no cell."""
+
+    @abstractmethod
+    def _list_likely_frequencies(self, now_s: float) -> list[int]: ...
 
     @abstractmethod
     def _get_cell_timer(self) -> float: ...
@@ -120,4 +220,4 @@ class SwitchingAccess(ABC):
     def _receive_scheduled_frame(
         self, frame: Frame, data: bytes, margin_db: float | None, now_s: float
     ) -> None:
-        """Handle a frame that has a `header`, in either mode."""
+        """Handle a frame that has a `header`, in any mode."""

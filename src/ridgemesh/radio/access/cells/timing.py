@@ -8,7 +8,7 @@ from ridgemesh.radio.wire.cell_headers import Grant
 
 # With the tag, for one-byte relay addresses.
 CELL_HEADER_BYTES = 13
-POLL_HEADER_BYTES = 14
+POLL_HEADER_BYTES = 16
 RESPONSE_HEADER_BYTES = 11
 SLOT_HEADER_BYTES = 8
 

@@ -5,7 +5,12 @@ import math
 from ridgemesh.radio.access.cells.load import Activity
 from ridgemesh.radio.access.cells.packets import fill_frame, measure_bytes
 from ridgemesh.radio.access.cells.plan import RelayPlan
-from ridgemesh.radio.access.cells.polls import HISTORY_MASK, LINK_TIMEOUT_S, split_entries
+from ridgemesh.radio.access.cells.polls import (
+    HISTORY_MASK,
+    LINK_TIMEOUT_S,
+    compute_joined_deadline_s,
+    split_entries,
+)
 from ridgemesh.radio.access.cells.station import Station, measure_beacon_bytes
 from ridgemesh.radio.access.cells.timing import OffsetFilter
 from ridgemesh.radio.wire.cell_headers import POLL_SEQUENCE_MODULUS, CellHeader, PollHeader, ResponseHeader
@@ -17,6 +22,8 @@ _GUARD_S = 0.07
 _MISS_GUARD_S = 0.3
 _UNSYNCHRONIZED_GUARD_S = 1.5
 _BLOCK_COUNT = 4
+_MISS_COUNT_MAX = 5
+_JOIN_TIMEOUT_S = 30.0
 _POLL_WAIT_MIN_S = 0.6  # A window that leaves less of the visit shows that no poll will follow.
 
 
@@ -25,31 +32,59 @@ class Visitor:
 
     def __init__(self, station: Station) -> None:
         self._station = station
-        self.is_visiting = self.needs_beacon = False
-        self.origin_s = self._offset_s = self._deadline_s = self._period_s = self._started_s = 0.0
-        self.timer_s, self._polled_s = math.inf, -math.inf
-        self.parent = self.miss_count = self._period_index = self._frequency = 0
+        self.is_visiting = self.needs_beacon = self._is_joining = False
+        self._join_s = math.inf  # When a request to join is due.
+        self.origin_s = self._offset_s = self._deadline_s = self.period_s = self._started_s = 0.0
+        self._end_s, self._polled_s = math.inf, -math.inf
+        self.parent = self.miss_count = self._period_index = self.frequency = 0
         self._sequence = self._history = 0  # Of the polls, as in `ResponseHeader`.
         self._has_sent_beacon = False
         self._poll: PollHeader | None = None  # One that awaits its response.
         self._filter = OffsetFilter(1, 1, 0)
 
     def apply_plan(self, plan: RelayPlan, origin_s: float, now_s: float) -> None:
-        self.parent, self._frequency, self._period_s = plan.parent, plan.parent_frequency, plan.period_s
+        self._is_joining, self._join_s, self._polled_s = False, math.inf, -math.inf
+        self.parent, self.frequency, self.period_s = plan.parent, plan.parent_frequency, plan.period_s
         self.origin_s, self.miss_count, self.is_visiting, self.needs_beacon = origin_s, 0, False, True
-        self._filter = OffsetFilter(plan.period_s, _BLOCK_COUNT, self._station.context.parameters.jitter_s)
-        if plan.appointment:
-            _, self._offset_s, self._deadline_s = plan.appointment
-            self._period_index = 0
-            self.skip_past_visits(now_s)
+        self._filter = self._create_filter()
+        _, self._offset_s, self._deadline_s = plan.appointment or (0, 0.0, 0.0)
+        self._period_index, self._poll = 0, None
+        self.skip_past_visits(now_s)
+
+    def _create_filter(self) -> OffsetFilter:
+        return OffsetFilter(self.period_s, _BLOCK_COUNT, self._station.context.parameters.jitter_s)
+
+    def join_parent(self, parent: int, frequency: int, deadline_s: float, now_s: float) -> None:
+        """Ask `parent` for an appointment, and wait for its first poll. `deadline_s` is 0 without a plan."""
+        self.parent, self.frequency, self._deadline_s = parent, frequency, deadline_s
+        self._is_joining = self.needs_beacon = True
+        self.start_visit(now_s)
+        self._end_s = now_s + _JOIN_TIMEOUT_S
+
+    @property
+    def has_lost_parent(self) -> bool:
+        return self.miss_count >= _MISS_COUNT_MAX
+
+    @property
+    def has_been_polled(self) -> bool:
+        return self._polled_s > -math.inf
+
+    @property
+    def offset_s(self) -> float | None:
+        """Of the relay's own appointment."""
+        return self._offset_s if self.parent else None
+
+    @property
+    def timer_s(self) -> float:
+        return -math.inf if self._poll else min(self._end_s, self._join_s)
 
     def skip_past_visits(self, now_s: float) -> None:
-        period_index = math.ceil((now_s - self.origin_s - self._offset_s) / self._period_s)
+        period_index = math.ceil((now_s - self.origin_s - self._offset_s) / self.period_s)
         self._period_index = max(self._period_index, period_index)
 
     @property
     def _due_s(self) -> float:
-        return self.origin_s + self._offset_s + self._period_index * self._period_s
+        return self.origin_s + self._offset_s + self._period_index * self.period_s
 
     @property
     def departure_s(self) -> float:
@@ -62,23 +97,31 @@ class Visitor:
 
     def start_visit(self, now_s: float) -> None:
         self.is_visiting, self._started_s, self._poll = True, now_s, None
-        self.timer_s = self._due_s + self._deadline_s
-        self._station.modem.change_frequency(self._frequency, now_s)
+        self._end_s = self._due_s + self._deadline_s
+        self._station.modem.change_frequency(self.frequency, now_s)
 
     def receive_cell_frame(self, header: CellHeader, now_s: float) -> None:
         timing = self._station.timing
-        window_s = timing.compute_grants_s(header.grants)
-        window_s += header.slot_count * timing.compute_slot_s(header.slot_payload_bytes)
-        if self.is_visiting and not self._poll and now_s + window_s + _POLL_WAIT_MIN_S > self.timer_s:
-            self.timer_s = now_s
+        start_s = now_s + timing.compute_grants_s(header.grants)
+        slot_s = timing.compute_slot_s(header.slot_payload_bytes)
+        if self._is_joining and header.slot_count:
+            self._join_s = start_s + slot_s * self._station.context.random.randrange(header.slot_count)
+        elif self.is_visiting and start_s + header.slot_count * slot_s + _POLL_WAIT_MIN_S > self._end_s:
+            self._end_s = now_s
 
-    def receive_poll(self, frame: Frame, header: PollHeader, frame_bytes: int, now_s: float) -> None:
+    def receive_poll(self, frame: Frame, header: PollHeader, frame_bytes: int, now_s: float) -> bool:
+        """Return whether the periods have started anew, with another length or origin."""
         if not self.is_visiting:
-            return
+            return False
         station = self._station
         due_s = station.timing.compute_write_time_s(frame_bytes, now_s) - header.lateness_s
+        if has_restarted := self._is_joining or header.period_s != self.period_s:
+            self.period_s, self._period_index, self.origin_s = header.period_s, 0, due_s - self._offset_s
+            self._filter = self._create_filter()
+            self._deadline_s = self._deadline_s or compute_joined_deadline_s(self.period_s)
+            self._is_joining, self._join_s = False, math.inf
         due_s -= self._filter.add_sample(due_s - self._offset_s)
-        self.origin_s += math.remainder(due_s - self._due_s, self._period_s)
+        self.origin_s += math.remainder(due_s - self._due_s, self.period_s)
         station.load.parent_price = header.price
         distance = (header.sequence - self._sequence) % POLL_SEQUENCE_MODULUS
         history = self._history << distance if now_s < self._polled_s + LINK_TIMEOUT_S else 0
@@ -88,8 +131,9 @@ class Visitor:
         entries = station.list_sent_entries(self.parent)
         taken, lost = split_entries(entries, header.sequence - 1, header.history)
         station.link.settle_entries(taken, lost, self.parent, now_s)
-        self._sequence, self._polled_s, self._poll, self.timer_s = header.sequence, now_s, header, now_s
+        self._sequence, self._polled_s, self._poll = header.sequence, now_s, header
         self.miss_count = 0
+        return has_restarted
 
     def handle_timer(self, now_s: float) -> bytes | None:
         """Send the response that is due, or end the visit."""
@@ -97,11 +141,17 @@ class Visitor:
             poll, self._poll = self._poll, None
             return self._send_response(poll, now_s)
         station = self._station
+        if now_s >= self._join_s:  # A response that no poll has requested.
+            self._join_s = math.inf
+            data = station.seal_frame(ResponseHeader(self.parent, self._sequence, 0, 0), (), None, now_s)
+            station.modem.send_frame(data, now_s, senses_carrier=True)
+            return data
         duration_s = now_s - self._started_s + station.timing.retune_s
         station.load.activity_s[Activity.VISIT] += duration_s
         station.load.record_work(duration_s, now_s)
-        self.miss_count += self._polled_s < self._started_s
-        self.is_visiting, self.timer_s = False, math.inf
+        self.miss_count += _MISS_COUNT_MAX if self._is_joining else self._polled_s < self._started_s
+        self.is_visiting = self._is_joining = False
+        self._join_s = math.inf
         self._period_index += 1
         self.skip_past_visits(now_s - self._deadline_s)
         return None
@@ -128,5 +178,5 @@ class Visitor:
         )
         self._has_sent_beacon = beacon is not None
         is_continuing = poll.may_continue and (poll.has_backlog or bool(omitted))
-        self.timer_s = self._due_s + self._deadline_s if is_continuing else now_s
+        self._end_s = self._due_s + self._deadline_s if is_continuing else now_s
         return data

@@ -9,7 +9,7 @@ from ridgemesh.radio.access.cells.packets import Candidate, estimate_answer_byte
 from ridgemesh.radio.access.cells.station import Station, measure_beacon_bytes
 from ridgemesh.radio.access.cells.timing import CELL_HEADER_BYTES, SLOT_HEADER_BYTES, SlotTiming
 from ridgemesh.radio.link.layer import needs_ack
-from ridgemesh.radio.link.queue import QueueEntry, compute_age_s, create_stamp
+from ridgemesh.radio.link.queue import REPEATED_FLAG, EntryState, QueueEntry, compute_age_s, create_stamp
 from ridgemesh.radio.tables import AddressTable
 from ridgemesh.radio.wire.cell_headers import (
     CELL_SEQUENCE_MODULUS,
@@ -38,7 +38,7 @@ _RESERVED_SLOT_COUNT = 1.7
 _RESERVED_SLOT_COUNT_PER_LEVEL = 1.2
 _RESERVED_SHARE_MAX = 0.24
 # Above these utilizations, a slot has room only for a location, and then only for a request.
-_MEDIUM_UTILIZATION = 0.52
+_MEDIUM_UTILIZATION = 0.45
 _HIGH_UTILIZATION = 0.95
 # A decoded slot needs this much of the window, with the collisions and empty slots around it.
 _ACCESS_WORK_S = 0.6
@@ -49,6 +49,9 @@ _WEAK_HANDHELD_COUNT = 24
 _WEAK_MARGIN_DB = 6.0
 _STRONG_MARGIN_DB = 9.0
 _STAMP_ERROR_S = 0.2
+_PROMPT_ATTEMPT_COUNT = 2  # After these, a teammate's packet also goes to the root.
+_ATTEMPT_COUNT_MAX = 6  # Of a message at a root, which then retains it.
+_TURNED_FLAG = REPEATED_FLAG  # The link layer uses it only for upward packets.
 
 
 class _Request(NamedTuple):
@@ -105,7 +108,7 @@ class CellServer:
     def __init__(self, station: Station) -> None:
         arena = station.context.arena
         self._station = station
-        self._requests = AddressTable(arena, "cell_requests", _REQUEST_COUNT, f"B?H{ACK_BYTES}sB", _Request)
+        self._requests = AddressTable(arena, "cell_requests", _REQUEST_COUNT, f"H?H{ACK_BYTES}sB", _Request)
         self._weak_handhelds = AddressTable(
             arena, "cell_weak_handhelds", _WEAK_HANDHELD_COUNT, "?", _WeakHandheld
         )
@@ -129,6 +132,25 @@ class CellServer:
                 self._station.link.repeat_proofs(
                     handheld.address, now_s - self.sent_s + _STAMP_ERROR_S, now_s
                 )
+
+    def handle_unanswered_packets(self, now_s: float) -> None:
+        """Give a message whose handheld has probably left this cell a way to the next one."""
+        station, queue = self._station, self._station.link.queue
+        entries = [
+            entry
+            for entry in station.link.list_entries(EntryState.WAITING)
+            if entry.attempt_count >= _PROMPT_ATTEMPT_COUNT and entry.next_hop == entry.destination
+        ]
+        station.retain_messages(
+            [entry for entry in entries if entry.attempt_count >= _ATTEMPT_COUNT_MAX], now_s
+        )
+        turned_entries = [entry for entry in entries if entry.flags & _TURNED_FLAG]
+        for entry in turned_entries:
+            queue.store_entry(entry._replace(flags=entry.flags & ~_TURNED_FLAG))
+        for hop in list(map(queue.read_hop, turned_entries)):
+            station.link.enqueue_hops(
+                [hop._replace(is_upward=True, relay=station.context.own_address)], now_s
+            )
 
     def send_frame(
         self,
@@ -255,7 +277,7 @@ class CellServer:
                 for handheld in set(list_recipients(item.hop.packet)) - granted_handhelds:
                     link.feedback.add_indication(handheld)
         link.record_attempts(
-            [item.entry for item in selected],
+            [self._mark_turned_entry(item.entry) for item in selected],
             (header.sequence % SLOT_SEQUENCE_MODULUS).to_bytes(),
             lambda _: grants_end_s + timing.latency_max_s,
             now_s,
@@ -268,6 +290,12 @@ class CellServer:
         activity_s[Activity.ACCESS_SLOTS] += access_s
         station.load.record_work(airtime_s - timing.get_airtime_s(CELL_HEADER_BYTES) + granted_s, now_s)
 
+    def _mark_turned_entry(self, entry: QueueEntry) -> QueueEntry:
+        """A packet that has turned at this relay was queued without the id of a frame."""
+        router = self._station.router
+        is_turned = not entry.frame_ids and router.parent and self._station.context.is_handheld(entry.source)
+        return entry._replace(flags=entry.flags | _TURNED_FLAG) if is_turned else entry
+
     def receive_slot(self, frame: Frame, header: SlotHeader, margin_db: float | None, now_s: float) -> None:
         station, link, handheld = self._station, self._station.link, frame.sender
         if not header.is_granted:
@@ -279,7 +307,7 @@ class CellServer:
             link.settle_entries(entries, [], handheld, now_s)
         if header.inquiry_age_s:
             link.repeat_proofs(handheld, header.inquiry_age_s, now_s)
-        is_accepted = station.forwarder.accept_hops(frame, now_s)
+        is_accepted = station.accept_hops(frame, now_s)
         if is_accepted and (frame.hops or header.inquiry_age_s):
             link.feedback.add_ack(handheld, frame.frame_id, math.inf, now_s)
         previous = self._requests.get_record(handheld)
