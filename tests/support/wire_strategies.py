@@ -4,7 +4,7 @@ from hypothesis import strategies as st
 
 from ridgemesh.radio.wire import routing_items
 from ridgemesh.radio.wire.addresses import ADDRESS_MASK
-from ridgemesh.radio.wire.routing_items import Advertisement, Beacon
+from ridgemesh.radio.wire.routing_items import Advertisement, Beacon, SequenceRequest
 
 
 def draw_multiple(step, count_min, count_max):
@@ -20,7 +20,15 @@ advertisements = st.builds(
     st.booleans(),
     draw_multiple(0.25, 0, 127),
     draw_multiple(0.5, 0, 15),
-    draw_multiple(0.05, 0, 15),
+    draw_multiple(0.05, 0, 14),
+    st.none(),
+) | st.builds(
+    Advertisement,
+    st.booleans(),
+    st.just(31.75),
+    draw_multiple(0.5, 0, 15),
+    st.just(0),
+    st.integers(0, routing_items.SEQUENCE_CODE_COUNT - 1),
 )
 beacons = st.builds(
     Beacon,
@@ -33,4 +41,8 @@ beacons = st.builds(
     st.binary(max_size=routing_items.DEPTH_MAX - 1),
     address_lists,
     st.lists(four_bytes, max_size=5).map(tuple),
+    st.booleans(),
+    st.booleans(),
+    st.integers(0, routing_items.SEQUENCE_AGE_MAX_S),
+    st.none() | st.builds(SequenceRequest, addresses, st.integers(0, routing_items.REQUEST_AGE_MAX_S)),
 )

@@ -203,10 +203,9 @@ class Transceiver:
         Handhelds that hear no relay share no mesh time, so one that `is_for_nearby` may be a recording.
         """
         frame = self._authenticate_frame(data, margin_db, now_s)
-        if frame is None:
-            self.other_version_count += self._authenticator.is_other_version(data)
-        elif (
-            CONFIRMATION_REQUEST in frame.acks
+        if (
+            frame
+            and CONFIRMATION_REQUEST in frame.acks
             and frame.sender == self._router.parent
             and self._context.role is Role.HANDHELD  # A relay's ack would mean that it took the packets.
         ):
@@ -218,6 +217,7 @@ class Transceiver:
         try:
             frame = parse_frame(data)
         except MalformedPacketError:
+            self.other_version_count += self._authenticator.has_untimed_tag(data)
             self.rejected_count += 1
             return None
         if frame.update is not None:

@@ -8,7 +8,13 @@ from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.context import RadioContext
 from ridgemesh.radio.tables import AddressTable
 from ridgemesh.radio.wire.frame import SEQUENCE_MODULUS, Frame
-from ridgemesh.radio.wire.routing_items import DEPTH_MAX, UPTIME_MAX_S, UPTIME_STEP_S, Beacon
+from ridgemesh.radio.wire.routing_items import (
+    DEPTH_MAX,
+    UPTIME_MAX_S,
+    UPTIME_STEP_S,
+    Beacon,
+    parse_sequence_code,
+)
 
 NEIGHBOR_COUNT_MAX = {Role.HANDHELD: 8, Role.RELAY: 40, Role.GATEWAY: 32}
 DENSITY_MAX = 18
@@ -73,6 +79,7 @@ class Neighbor(NamedTuple):
     cost: float
     interference: float
     has_uplink: bool
+    sequence_number: int = 0  # Of its route. `sequence` is that of its last frame.
     # From its beacons:
     interval_s: float = _INITIAL_INTERVAL_S
     booted_s: float = -math.inf  # Infinite if that was long ago.
@@ -101,7 +108,7 @@ class LinkEstimator:
         is_handheld = self._is_handheld = context.role is Role.HANDHELD
         capacity = NEIGHBOR_COUNT_MAX[context.role]
         self._table = AddressTable(
-            context.arena, "radio_neighbors", capacity, f"dffeBBbee?edeBH{DEPTH_MAX}p", Neighbor
+            context.arena, "radio_neighbors", capacity, f"dffeBBbee?IedeBH{DEPTH_MAX}p", Neighbor
         )
         self._time_scale = context.time_scale
         self._memory_s = (_HANDHELD_MEMORY_S if is_handheld else _RELAY_MEMORY_S) * context.time_scale
@@ -167,22 +174,25 @@ class LinkEstimator:
                 0,
                 sample_count,
             )
-            # A relay takes this flag with the route that it belongs to.
-            has_uplink = advertisement.has_uplink if beacon or self._is_handheld else previous.has_uplink
             route: tuple[Any, ...] = previous[11:]
         else:
             if self._table.is_full:
                 worst = max(self._table, key=lambda neighbor: self._rank_neighbor(neighbor, now_s))
                 self._table.remove_record(worst.address)
             link = now_s, mean_db, _INITIAL_RECEPTION, 0.0, 0, 1
-            has_uplink, route = advertisement.has_uplink, (self._guess_interval_s(),)
+            route = 0, self._guess_interval_s()
         load = advertisement.cost, advertisement.interference
-        neighbor = Neighbor(frame.sender, *link, frame.sequence, *load, has_uplink, *route)
+        if advertisement.sequence_code is not None:
+            mesh_time_s = self._context.clock.get_mesh_time_s(now_s)
+            number = parse_sequence_code(advertisement.sequence_code, mesh_time_s, self._time_scale)
+            route = number, *route[1:]
+            load = (previous.cost, previous.interference) if previous else load
+        neighbor = Neighbor(frame.sender, *link, frame.sequence, *load, advertisement.has_uplink, *route)
         if beacon:
             self.suspect_neighbors(beacon.paging_requests)
             neighbor = self._apply_beacon(neighbor, beacon, now_s)
         self._table.put_record(neighbor)
-        if previous and previous.has_uplink and not has_uplink:
+        if previous and previous.has_uplink and not neighbor.has_uplink:
             self._confirm_root_failure(previous.root, now_s)
         return previous
 
@@ -210,6 +220,7 @@ class LinkEstimator:
             restart_count = min(restart_count + (neighbor.root != 0), _RESTART_COUNT_MAX)
             booted_s = now_s - beacon.uptime_s
         return neighbor._replace(
+            sequence_number=beacon.sequence_number,
             interval_s=beacon.interval_s,
             booted_s=booted_s,
             restart_count=restart_count,
@@ -233,6 +244,10 @@ class LinkEstimator:
             failure_count = min(neighbor.failure_count + 1, _FAILURE_COUNT_MAX)
             miss_count = min(neighbor.miss_count + 1, 255)
             self._table.put_record(neighbor._replace(failure_count=failure_count, miss_count=miss_count))
+
+    def clear_sequence_numbers(self) -> None:
+        for neighbor in self._table:
+            self._table.put_record(neighbor._replace(sequence_number=0))
 
     def suspect_neighbors(self, addresses: Iterable[int]) -> None:
         """Treat the neighbors among `addresses` as overdue until they are heard again."""

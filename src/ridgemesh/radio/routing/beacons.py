@@ -105,6 +105,9 @@ class BeaconSchedule:
         self._interval_s = _BEACON_INTERVAL_MIN_S + self.spread_s
         self._advance_beacon(self.spread_s, now_s)
 
+    def request_prompt_beacon(self, now_s: float) -> None:
+        self._advance_beacon(_ANSWER_WINDOW_S, now_s)
+
     def add_nonce(self, sender: int, nonce: bytes, now_s: float) -> None:
         """A `sender` that has used up its allowance gets one copy, which makes no beacon more frequent."""
         requester = self._requesters.get_record(sender)

@@ -7,7 +7,6 @@ from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.context import RadioContext
 from ridgemesh.radio.link.estimator import LinkEstimator
 from ridgemesh.radio.wire.frame import Frame
-from ridgemesh.radio.wire.routing_items import NO_COMMAND_NONCE, SECONDARY_ROUTE_NONCE
 
 _MASK_BITS = 64
 _CLAIM_UPTIME_MIN_S = 136.0  # Until then, a gateway only assumes that it reaches a coordinator.
@@ -18,12 +17,7 @@ _HOLD_DOWN_INTERVAL_COUNT = 1.5  # For each hop on which beacons pass it on.
 def reaches_command(frame: Frame) -> bool:
     """Return whether `frame` has a beacon that shows a route to a coordinator."""
     beacon, has_uplink = frame.beacon, frame.advertisement and frame.advertisement.has_uplink
-    return bool(
-        beacon
-        and has_uplink
-        and beacon.uptime_s >= _CLAIM_UPTIME_MIN_S
-        and NO_COMMAND_NONCE not in beacon.nonces
-    )
+    return bool(beacon and has_uplink and beacon.uptime_s >= _CLAIM_UPTIME_MIN_S and not beacon.lacks_command)
 
 
 class CommandReach:
@@ -32,8 +26,8 @@ class CommandReach:
     def __init__(self, context: RadioContext, neighbors: LinkEstimator) -> None:
         self._context = context
         self._neighbors = neighbors
-        self._mask = 0  # The relays whose last beacon had `NO_COMMAND_NONCE`.
-        self._secondary_mask = 0  # Likewise for `SECONDARY_ROUTE_NONCE`.
+        self._mask = 0  # The relays whose last beacon had `lacks_command`.
+        self._secondary_mask = 0  # Likewise for `has_secondary_route`.
         self._claim_mask = 0  # Likewise for `reaches_command`.
         self._peer_mask = 0  # The gateways that were heard on this gateway's current uplink connection.
         self._difference_start_s = math.inf
@@ -43,14 +37,14 @@ class CommandReach:
         if self._context.role is Role.GATEWAY:
             bit = self._get_bit(frame.sender)
             self._claim_mask = self._claim_mask & ~bit | bit * reaches_command(frame)
-        if frame.beacon and NO_COMMAND_NONCE in frame.beacon.nonces:
+        if frame.beacon and frame.beacon.lacks_command:
             self._mask |= self._get_bit(frame.sender)
         elif self._is_restarted_isolated_gateway(frame):
             self._mask |= self._get_bit(frame.sender)
             self.end_hold_down()
         elif self._mask and reaches_command(frame):
             self._mask &= ~self._get_bit(frame.sender)
-        if frame.beacon and SECONDARY_ROUTE_NONCE in frame.beacon.nonces:
+        if frame.beacon and frame.beacon.has_secondary_route:
             self._secondary_mask |= self._get_bit(frame.sender)
         elif self._secondary_mask:
             self._secondary_mask &= ~self._get_bit(frame.sender)
@@ -62,7 +56,7 @@ class CommandReach:
             and self._context.roster.get_role(frame.sender) is Role.GATEWAY
             and frame.beacon is not None
             and frame.beacon.uptime_s < _CLAIM_UPTIME_MIN_S
-            and SECONDARY_ROUTE_NONCE not in frame.beacon.nonces
+            and not frame.beacon.has_secondary_route
         )
 
     @property

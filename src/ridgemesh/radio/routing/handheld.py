@@ -17,7 +17,6 @@ from ridgemesh.radio.wire.addresses import encode_addresses
 from ridgemesh.radio.wire.frame import Frame
 from ridgemesh.radio.wire.routing_items import (
     ANY_RELAY,
-    NO_COMMAND_NONCE,
     UPTIME_MAX_S,
     UPTIME_STEP_S,
     Beacon,
@@ -312,7 +311,7 @@ class HandheldRouter(Router):
         competitors = [other.address for other in working_relays if other.has_uplink >= has_uplink]
         is_better = reaches_command(frame) and all(map(self.command_reach.lacks_command, competitors))
         if has_uplink < self.has_uplink or (competitors and not is_better):
-            if NO_COMMAND_NONCE in beacon.nonces and not self.command_reach.lacks_command(self.parent):
+            if beacon.lacks_command and not self.command_reach.lacks_command(self.parent):
                 self._merge_timebases(frame.sender, beacon, now_s)
             return False
         if not working_relays or self.solicitor.is_answer(beacon, now_s):

@@ -9,6 +9,7 @@ from ridgemesh.radio.context import RadioContext
 from ridgemesh.radio.link.estimator import Neighbor
 from ridgemesh.radio.link.queue import QueueEntry
 from ridgemesh.radio.routing.beacons import BeaconSchedule
+from ridgemesh.radio.routing.feasibility import Feasibility
 from ridgemesh.radio.routing.handheld_routes import HandheldRouteTable, Presence, RelayTree
 from ridgemesh.radio.routing.last_hops import LastHopMonitor
 from ridgemesh.radio.routing.reports import REPORT_CHILD_COUNT_MAX, RelayReporter
@@ -18,9 +19,7 @@ from ridgemesh.radio.wire.frame import Frame, Hop
 from ridgemesh.radio.wire.routing_items import (
     ANY_RELAY,
     DEPTH_MAX,
-    NO_COMMAND_NONCE,
     PATH_ID_COUNT,
-    SECONDARY_ROUTE_NONCE,
     Advertisement,
     Beacon,
     RelayReport,
@@ -31,8 +30,6 @@ _RELAY_HYSTERESIS = 1.4
 _DENSE_HYSTERESIS_COUNT = 3  # Among many parents, the noise of the estimates always favors another.
 _HYSTERESIS_COST_SHARE = 0.25  # The noise also grows with the cost, as on a long path with many collisions.
 _MOVE_MEMORY_S = 200.0
-_HOLD_DOWN_PER_RELAY_S = 15.0
-_HOLD_DOWN_MAX_S = 165.0
 _RELAY_CHECK_INTERVAL_S = 5.0
 _COST_PER_HANDHELD = 0.01  # Of a root, so that the trees take equal shares of the handhelds between them.
 _ROOT_COST_MEMORY_S = 300.0
@@ -56,6 +53,7 @@ class RelayRouter(Router):
         self.handheld_routes = HandheldRouteTable(context)
         self.tree = RelayTree(context)
         self.beacons = BeaconSchedule(context, self.neighbors, now_s)
+        self._feasibility = Feasibility(context)
         self._last_hops = LastHopMonitor(context)
         self.has_own_uplink = self._is_uplink_available = self.is_uplink_degraded = self._is_dense = False
         self.is_command_reachable = True  # Over its own uplink. After a start, that is an assumption.
@@ -110,18 +108,29 @@ class RelayRouter(Router):
         parent = self.neighbors.get_neighbor(self.parent)
         root_cost = self._root_cost + _DEGRADED_ROOT_COST * self.is_uplink_degraded
         cost = self.compute_path_cost(parent, now_s) if parent else root_cost
-        return Advertisement(self.has_uplink, cost, congestion_level, self.neighbors.interference)
+        self._refresh_sequence_number(now_s)
+        may_have_beacon = now_s >= min(self.beacons.early_s, self.beacons.due_s)
+        code = None if may_have_beacon else self._feasibility.take_code(now_s)
+        return Advertisement(self.has_uplink, cost, congestion_level, self.neighbors.interference, code)
+
+    def _refresh_sequence_number(self, now_s: float) -> None:
+        """A root without an uplink issues a number only on request, so its tree can join a better one."""
+        if parent := self.neighbors.get_neighbor(self.parent):
+            self._feasibility.follow_parent(parent)
+        elif self.has_own_uplink or self._feasibility.is_requested:
+            self._feasibility.issue_number(now_s)
 
     def create_beacon(self, now_s: float) -> Beacon:
         path = b""
         if (parent := self.neighbors.get_neighbor(self.parent)) and parent.address != parent.root:
             path = self._get_path_id(parent.address).to_bytes() + parent.path
         beacon = self.beacons.create_beacon(self.path_version, self.root, path, now_s)
-        if self.has_uplink and self._lacks_command():
-            return beacon._replace(nonces=(*beacon.nonces, NO_COMMAND_NONCE))
-        if self.secondary_route.is_advertised:
-            return beacon._replace(nonces=(*beacon.nonces, SECONDARY_ROUTE_NONCE))
-        return beacon
+        lacks_command = self.has_uplink and self._lacks_command()
+        self._refresh_sequence_number(now_s)
+        return self._feasibility.complete_beacon(beacon, self.parent)._replace(
+            lacks_command=lacks_command,
+            has_secondary_route=self.secondary_route.is_advertised and not lacks_command,
+        )
 
     def _lacks_command(self) -> bool:
         return self.command_reach.lacks_command(self.parent) if self.parent else not self.is_command_reachable
@@ -131,8 +140,6 @@ class RelayRouter(Router):
         move_count = self._move_count * math.exp((self._moved_s - now_s) / _MOVE_MEMORY_S)
         self._is_dense = self.neighbors.is_dense
         own_rank = self._rank_root(own_address)
-        # A route through a silent neighbor counts only if it was advertised well into that silence.
-        silent_neighbors = [other for other in self.neighbors if self.neighbors.is_overdue(other, now_s)]
         candidates = [
             neighbor
             for neighbor in self.neighbors
@@ -144,12 +151,6 @@ class RelayRouter(Router):
             )
             and self._path_id not in neighbor.path
             and len(neighbor.path) + 1 < DEPTH_MAX
-            and (
-                neighbor.address in (self.parent, self.preferred_parent)
-                or not (
-                    self._is_stale(neighbor, silent_neighbors, now_s) or self._is_refuted(neighbor, now_s)
-                )
-            )
         ]
         if self._is_uplink_available:
             candidates = list(filter(self._is_better_than_uplink, candidates))
@@ -160,6 +161,8 @@ class RelayRouter(Router):
         if position != self._position:
             if self._position[0] not in (0, self.parent):
                 self._move_count, self._moved_s = move_count + 1, now_s
+            if not self.parent:  # No outdated route through this node is feasible after the new number.
+                self._feasibility.issue_number(now_s)
             self.tree.remove_relay(self.parent)
             self.beacons.restart_beacons(now_s)
             if self.has_uplink or self.parent != self._position[0]:  # A lost uplink invalidates no route.
@@ -188,32 +191,24 @@ class RelayRouter(Router):
         cost = min((self.compute_path_cost(candidate, now_s) for candidate in candidates), default=0.0)
         hysteresis = max(_RELAY_HYSTERESIS, _HYSTERESIS_COST_SHARE * cost) * (1 + move_count**2)
         hysteresis += _RELAY_HYSTERESIS * _DENSE_HYSTERESIS_COUNT * self._is_dense
-        return self._find_best_parent(candidates, hysteresis, now_s)
-
-    def _is_stale(self, neighbor: Neighbor, silent_neighbors: list[Neighbor], now_s: float) -> bool:
-        """The more relays are in range, the more outdated paths they could offer each other."""
-        hold_down_s = min(_HOLD_DOWN_PER_RELAY_S * self.neighbors.density, _HOLD_DOWN_MAX_S)
-        hold_down_s *= self._context.time_scale
-        return any(
-            other.address != neighbor.address
-            and (other.address == neighbor.root or self._get_path_id(other.address) in neighbor.path)
-            and neighbor.heard_s - other.heard_s < max((now_s - other.heard_s) / 2, hold_down_s)
-            for other in silent_neighbors
+        feasibility, was_urgent = self._feasibility, self._feasibility.is_urgent
+        feasible = [
+            other for other in candidates if other.address == self.parent or feasibility.is_feasible(other)
+        ]
+        best = self.neighbors.get_neighbor(self._find_best_parent(candidates, hysteresis, now_s))
+        if best is None or best.address in (other.address for other in feasible):
+            feasibility.await_neighbor(0, False)
+            return best.address if best else 0
+        parent = self.neighbors.get_neighbor(self._find_best_parent(feasible, hysteresis, now_s))
+        is_urgent = (
+            parent is None
+            or self._rank_route(best) < self._rank_route(parent)
+            or self.neighbors.is_overdue(parent, now_s)
         )
-
-    def _is_refuted(self, neighbor: Neighbor, now_s: float) -> bool:
-        """Return whether a relay on the path of `neighbor` advertises another rest of that path.
-
-        Without this check, the relays around a failed root try ever longer paths through each other.
-        """
-        return bool(neighbor.path) and any(
-            (index := neighbor.path.find(self._get_path_id(other.address))) >= 0
-            and (other.root, other.has_uplink, other.path)
-            != (neighbor.root, neighbor.has_uplink, neighbor.path[index + 1 :])
-            and other.root
-            and not self.neighbors.is_overdue(other, now_s)
-            for other in self.neighbors
-        )
+        feasibility.await_neighbor(best.address, is_urgent)
+        if is_urgent and not was_urgent:
+            self.beacons.restart_beacons(now_s)
+        return parent.address if parent else 0
 
     def _get_path_id(self, relay: int) -> int:
         return self._context.roster.get_relay_index(relay) % PATH_ID_COUNT
@@ -241,17 +236,33 @@ class RelayRouter(Router):
         if beacon is None:
             if frame.hops and frame.hops[0].is_upward:
                 self._observe_upward_hop(sender, frame.hops[0])
+            if previous and previous.has_uplink != frame.advertisement.has_uplink:
+                self._update_parent(now_s)
+            self._answer_sequence_request(None, now_s)
             return
         self._observe_child(
             sender, beacon.path[0] == self._path_id if beacon.path else beacon.root == own_address
         )
         route = beacon.root, frame.advertisement.has_uplink, beacon.path
-        if previous is None or (previous.root, previous.has_uplink, previous.path) != route:
+        is_changed = previous is None or (previous.root, previous.has_uplink, previous.path) != route
+        if is_changed or self._feasibility.is_urgent:
             self._update_parent(now_s)
+        self._answer_sequence_request(beacon, now_s)
         if previous and previous.root and sender == self.parent:
             self._observe_parent_beacon(beacon, previous, now_s)
         if self.solicitor.is_answer(beacon, now_s):
             self.solicitor.stop_soliciting()
+
+    def _answer_sequence_request(self, beacon: Beacon | None, now_s: float) -> None:
+        """Send a beacon that answers or forwards a request in `beacon`, or answers an earlier one."""
+        request = beacon.sequence_request if beacon else None
+        if beacon and request and request.target == self._context.own_address:
+            self._feasibility.record_request(beacon)
+            self.beacons.request_prompt_beacon(now_s)
+        elif self._feasibility.is_requested and self.parent:
+            self._refresh_sequence_number(now_s)
+            if self._feasibility.has_answer:
+                self.beacons.request_prompt_beacon(now_s)
 
     def _observe_upward_hop(self, sender: int, hop: Hop) -> None:
         """The next hop is the parent of `sender`, unless the packet may be on a secondary route."""
@@ -303,6 +314,8 @@ class RelayRouter(Router):
 
     def _handle_timebase_change(self, now_s: float) -> None:
         # The neighbors follow within seconds, so the tree and its routes stay valid.
+        self._feasibility.handle_timebase_change()
+        self.neighbors.clear_sequence_numbers()
         self.solicitor.stop_soliciting()
         self.solicitor.reset_backoff()
         self.beacons.restart_beacons(now_s)

@@ -29,11 +29,6 @@ def _compute_tag(key: bytes, body: bytes, timebase_id: bytes | None, period: int
     return hmac.digest(key, prefix + body, "sha256")[:TAG_BYTES]
 
 
-def _has_untimed_tag(frame: bytes, keys: Sequence[bytes]) -> bool:
-    body, tag = frame[:-TAG_BYTES], frame[-TAG_BYTES:]
-    return any(hmac.compare_digest(tag, _compute_tag(key, body, None, 0)) for key in keys)
-
-
 class FrameAuthenticator:
     def __init__(self, district_key: bytes, clock: MeshClock, arena: Arena, time_scale: float) -> None:
         self.set_district_keys([district_key])
@@ -45,9 +40,6 @@ class FrameAuthenticator:
     def set_district_keys(self, district_keys: Sequence[bytes]) -> None:
         """Seal with the first of `district_keys`, and accept any of them."""
         self._keys = [hmac.digest(key, b"ridgemesh radio frame 2", "sha256") for key in district_keys]
-        self._version_1_keys = [
-            hmac.digest(key, b"ridgemesh radio frame 1", "sha256") for key in district_keys
-        ]
 
     def seal_frame(self, body: bytes, now_s: float) -> bytes:
         period = int(self._clock.get_mesh_time_s(now_s) / self._time_scale // _PERIOD_S)
@@ -74,16 +66,17 @@ class FrameAuthenticator:
 
     def check_untimed_frame(self, frame: bytes, beacon: Beacon | None, now_s: float) -> Freshness:
         """Check a frame from `seal_untimed_frame`, which is current only if its `beacon` says so."""
-        if not _has_untimed_tag(frame, self._keys):
+        if not self.has_untimed_tag(frame):
             return Freshness.INVALID
         oldest_time_s = self._clock.get_mesh_time_s(now_s) - _DELAY_MAX_S * self._time_scale
         if beacon and beacon.timebase_id == self._clock.timebase_id and beacon.mesh_time_s >= oldest_time_s:
             return self._record_tag(frame[-TAG_BYTES:], now_s)
         return Freshness.UNKNOWN
 
-    def is_other_version(self, frame: bytes) -> bool:
-        """Return whether `frame` is this district's beacon or solicitation in radio protocol version 1."""
-        return _has_untimed_tag(frame, self._version_1_keys)
+    def has_untimed_tag(self, frame: bytes) -> bool:
+        """Each protocol version has this tag, so it also identifies a frame that cannot be parsed."""
+        body, tag = frame[:-TAG_BYTES], frame[-TAG_BYTES:]
+        return any(hmac.compare_digest(tag, _compute_tag(key, body, None, 0)) for key in self._keys)
 
     def _record_tag(self, tag: bytes, now_s: float) -> Freshness:
         if self._seen_tags.contains_key(tag, now_s):

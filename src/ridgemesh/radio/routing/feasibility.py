@@ -1,0 +1,101 @@
+"""Loop freedom by sequence numbers, which are whole seconds of mesh time that only a root issues.
+
+A relay advertises no number that it has not had from its parent, and never a lower one than before. No
+descendant can therefore advertise a higher number, and a neighbor that does is *feasible* as a new parent.
+All roots share the mesh time, so numbers compare between trees, and a root needs no stored counter.
+"""
+
+import math
+
+from ridgemesh.radio.context import RadioContext
+from ridgemesh.radio.link.estimator import Neighbor
+from ridgemesh.radio.wire.routing_items import (
+    REQUEST_AGE_MAX_S,
+    SEQUENCE_AGE_MAX_S,
+    Beacon,
+    SequenceRequest,
+    encode_sequence_code,
+)
+
+_CODE_STEP_MIN_S = 12  # A smaller increase is not worth replacing the cost in an advertisement.
+
+
+class Feasibility:
+    """A relay that prefers an infeasible neighbor stops raising its number, until that neighbor's is higher.
+
+    If the wait `is_urgent`, its beacons request such a number, and relays pass the request to their root.
+    """
+
+    def __init__(self, context: RadioContext) -> None:
+        self._context = context
+        self._advertised_number = -1  # The highest since the start, or since the last change of the timebase.
+        self._available_number = 0  # The parent's, or the last that this node has issued as a root.
+        self._requested_number = -1  # A neighbor needs a higher one than this.
+        self._awaited_neighbor = 0
+        self._has_sent_code = False  # In the last frame.
+        self.is_urgent = False
+
+    def is_feasible(self, neighbor: Neighbor) -> bool:
+        return neighbor.sequence_number > self._advertised_number
+
+    def await_neighbor(self, address: int, is_urgent: bool) -> None:
+        """Name the infeasible neighbor that is better than the parent. The `address` 0 ends the wait."""
+        self._awaited_neighbor, self.is_urgent = address, is_urgent
+
+    def issue_number(self, now_s: float) -> None:
+        self._available_number = int(self._context.clock.get_mesh_time_s(now_s))
+
+    def follow_parent(self, parent: Neighbor) -> None:
+        self._available_number = parent.sequence_number
+
+    def handle_timebase_change(self) -> None:
+        self._advertised_number = min(self._advertised_number, 0)
+        self._available_number, self._requested_number = 0, -1
+
+    def record_request(self, beacon: Beacon) -> None:
+        assert beacon.sequence_request is not None
+        requested_number = int(beacon.mesh_time_s) - beacon.sequence_request.age_s
+        self._requested_number = max(self._requested_number, requested_number)
+
+    @property
+    def is_requested(self) -> bool:
+        return self._requested_number >= 0
+
+    @property
+    def has_answer(self) -> bool:
+        """Whether the next beacon would satisfy a neighbor's request."""
+        return self.is_requested and self._compute_next_number() > self._requested_number
+
+    def _compute_next_number(self) -> int:
+        is_held = self.is_urgent or (self._awaited_neighbor and not self.is_requested)
+        return max(self._advertised_number, 0 if is_held else self._available_number)
+
+    def take_code(self, now_s: float) -> int | None:
+        """Return the number for an advertisement, or None. At least every other one keeps its cost."""
+        number, context = self._compute_next_number(), self._context
+        is_due = number >= self._advertised_number + _CODE_STEP_MIN_S * context.time_scale
+        code = None
+        if is_due and not self._has_sent_code:
+            code = encode_sequence_code(number, context.clock.get_mesh_time_s(now_s), context.time_scale)
+        if code is not None:
+            self._advertised_number = number
+        self._has_sent_code = code is not None
+        return code
+
+    def complete_beacon(self, beacon: Beacon, parent: int) -> Beacon:
+        """Return `beacon` with this node's number, and its own or a forwarded request."""
+        self._advertised_number = self._compute_next_number()
+        if self._advertised_number > self._requested_number:
+            self._requested_number = -1
+        target, requested_number = parent * self.is_requested, self._requested_number
+        if self.is_urgent:
+            target, requested_number = self._awaited_neighbor, self._advertised_number
+
+        def compute_age_s(number: int, age_max_s: int) -> int:
+            return min(max(math.floor(beacon.mesh_time_s) - number, 0), age_max_s)
+
+        request = SequenceRequest(target, compute_age_s(requested_number, REQUEST_AGE_MAX_S))
+        return beacon._replace(
+            sequence_age_s=compute_age_s(self._advertised_number, SEQUENCE_AGE_MAX_S),
+            sequence_request=request if target else None,
+        )
