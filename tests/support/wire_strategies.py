@@ -45,4 +45,5 @@ beacons = st.builds(
     st.booleans(),
     st.integers(0, routing_items.SEQUENCE_AGE_MAX_S),
     st.none() | st.builds(SequenceRequest, addresses, st.integers(0, routing_items.REQUEST_AGE_MAX_S)),
+    st.booleans(),
 )

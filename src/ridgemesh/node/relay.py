@@ -6,7 +6,7 @@ from typing import Any
 from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.node.context import NodeContext
 from ridgemesh.node.health.neighbor_monitor import OBSERVATION_INTERVAL_S, NeighborMonitor
-from ridgemesh.node.health.report import RELAY_INTERVAL_MAX_S, RELAY_INTERVAL_MIN_S
+from ridgemesh.node.health.report import RELAY_INTERVAL_MAX_S, RELAY_INTERVAL_MIN_S, encode_links
 from ridgemesh.node.planning.messages import encode_link_report
 from ridgemesh.node.planning.reporter import PlanReporter
 from ridgemesh.node.radio_node import RadioNode
@@ -119,6 +119,7 @@ class RelayNode(RouterNode):
         self.radio = self._create_radio(now_s)
         self._report_deadline_s = now_s + context.random.uniform(_REPORT_WAIT_S, RELAY_INTERVAL_MAX_S)
         self._reported_parent = 0
+        self._failed_receivers_hash = hash(frozenset())  # As of the last report.
 
     def receive_radio_frame(self, frame: bytes, margin_db: float | None, now_s: float) -> None:
         if self.updater.membership.is_revoked:
@@ -138,9 +139,24 @@ class RelayNode(RouterNode):
             self._send_report(now_s)
         super()._handle_router_timer(now_s)
 
+    def _observe_neighbors(self, now_s: float) -> None:
+        super()._observe_neighbors(now_s)
+        if (
+            self.radio.has_uplink
+            and hash(frozenset(self._find_failed_receivers(now_s))) != self._failed_receivers_hash
+        ):
+            self._send_report(now_s)
+
+    def _find_failed_receivers(self, now_s: float) -> dict[int, dict[str, Any]]:
+        neighbors = self.radio.list_neighbors(now_s)
+        return {other["short_address"]: other for other in neighbors if other["has_failed_receiver"]}
+
     def _send_report(self, now_s: float) -> None:
         self._report_deadline_s = now_s + RELAY_INTERVAL_MAX_S
         if self.radio.has_uplink:
             report = self._health.create_report(self.radio.get_status(now_s), now_s)
             self._reported_parent = self.radio.parent
-            self._send_health_packet(report + self._neighbors.encode_changes(now_s), now_s)
+            failed_receivers = self._find_failed_receivers(now_s)
+            self._failed_receivers_hash = hash(frozenset(failed_receivers))
+            links = self._neighbors.encode_changes(now_s) + encode_links(failed_receivers.values())
+            self._send_health_packet(report + links, now_s)

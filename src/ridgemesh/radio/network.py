@@ -496,6 +496,7 @@ class RadioNetwork:
                 "reception_percent": round(100 * neighbor.reception),
                 "margin_db": None if math.isnan(neighbor.margin_db) else round(neighbor.margin_db, 1),
                 "path_cost": round(self._router.compute_path_cost(neighbor, neighbor.heard_s), 2),
+                "has_failed_receiver": self._router.neighbors.has_failed_receiver(neighbor, now_s),
             }
             for neighbor in self._router.neighbors
         ]

@@ -18,8 +18,9 @@ NO_MODEM = 0xFFFF  # In a report's `parent` field.
 NO_MARGIN = -128
 AIRTIME_STEPS_PER_PERCENT = 4
 
-_LINK = struct.Struct(">HHb")  # short address and `_FLAG` if lost, seconds since its last frame, margin
-_FLAG = 0x8000
+_LINK = struct.Struct(">HHb")  # short address and its flags, seconds since its last frame, margin
+_FLAG = 0x8000  # In a link: the neighbor is lost.
+_FAILED_RECEIVER_FLAG = 0x4000
 _FLASH_FAILED_FLAG = 0x80
 _BATTERY_PERCENT_CODE_MAX = 101
 _ANSWER_LINK_COUNT = 8
@@ -59,9 +60,11 @@ class LinkMargin(NamedTuple):
     silent_s: int
     margin_db: int = NO_MARGIN
     is_lost: bool = False
+    has_failed_receiver: bool = False
 
     def encode(self) -> bytes:
-        return _LINK.pack(self.address | self.is_lost * _FLAG, min(self.silent_s, 0xFFFF), self.margin_db)
+        flags = self.is_lost * _FLAG | self.has_failed_receiver * _FAILED_RECEIVER_FLAG
+        return _LINK.pack(self.address | flags, min(self.silent_s, 0xFFFF), self.margin_db)
 
 
 def _encode_margin(margin_db: float | None) -> int:
@@ -81,6 +84,7 @@ def encode_links(neighbors: Iterable[dict[str, Any]]) -> bytes:
             neighbor["short_address"],
             neighbor["silent_s"],
             _encode_margin(neighbor["margin_db"] if neighbor["silent_s"] < _LINK_SILENCE_MAX_S else None),
+            has_failed_receiver=neighbor.get("has_failed_receiver", False),
         ).encode()
         for neighbor in neighbors
     )
@@ -91,7 +95,12 @@ def parse_report(data: bytes) -> tuple[HealthReport, list[LinkMargin]]:
         report, links = HealthReport._make(REPORT.unpack_from(data)), _LINK.iter_unpack(data[REPORT.size :])
     except struct.error as error:
         raise MalformedPacketError(f"health report cannot have {len(data)} bytes") from error
-    return report, [LinkMargin(field % _FLAG, silent_s, db, field >= _FLAG) for field, silent_s, db in links]
+    return report, [
+        LinkMargin(
+            field % _FAILED_RECEIVER_FLAG, silent_s, db, field >= _FLAG, bool(field & _FAILED_RECEIVER_FLAG)
+        )
+        for field, silent_s, db in links
+    ]
 
 
 def split_requester(payload: bytes) -> tuple[int, bytes]:

@@ -21,9 +21,10 @@ from ridgemesh.node.health.report import (
 RELAY_SILENCE_TIMEOUT_S = 2.2 * RELAY_INTERVAL_MAX_S
 
 _UPTIME = struct.Struct(">I")
-# short address, seconds since its last frame, is lost, reporting gateway (0 if none), report age, report
-_SNAPSHOT_ENTRY = struct.Struct(f">HI?HI{REPORT.size}s")
-_ENTRIES_PER_PART = 16  # Keeps a packet within the backbone's MTU.
+# short address, seconds since its last frame, is lost, has a failed receiver, reporting gateway (0 if none),
+# report age, report
+_SNAPSHOT_ENTRY = struct.Struct(f">HI??HI{REPORT.size}s")
+_ENTRIES_PER_PART = 15  # Keeps a packet within the backbone's MTU.
 _SILENCE_TIMEOUTS_S = {Role.GATEWAY: 3.2 * GATEWAY_INTERVAL_S, Role.RELAY: RELAY_SILENCE_TIMEOUT_S}
 # Evidence up to this much after a node's last known frame may predate its stop: the observer can have
 # missed a frame, and a report can have been in transit.
@@ -66,6 +67,8 @@ class HealthTable:
         self._lost_at_s: dict[int, float] = {}
         # By reporter and neighbor: the margin, and the time of the neighbor's last frame.
         self._links: dict[int, dict[int, tuple[int, float]]] = {}
+        # By reporter: the neighbors with a failed receiver in its last report, and that report's time.
+        self._failed_receivers: dict[int, tuple[set[int], float]] = {}
         self._started_at_s = now_s
 
     def receive_message(self, gateway: int, message: bytes, now_s: float) -> None:
@@ -76,7 +79,8 @@ class HealthTable:
             return
         self._reports[reporter] = report, gateway, now_s
         self._heard_at_s[reporter] = now_s
-        for address, silent_s, margin_db, is_lost in links:
+        self._failed_receivers[reporter] = {link.address for link in links if link.has_failed_receiver}, now_s
+        for address, silent_s, margin_db, is_lost, _ in links:
             if self._roster.get_role(address) in _SILENCE_TIMEOUTS_S:
                 heard_at_s = now_s - silent_s
                 self._heard_at_s[address] = max(heard_at_s, self._heard_at_s.get(address, heard_at_s))
@@ -96,9 +100,8 @@ class HealthTable:
         for address, heard_at_s in self._heard_at_s.items():
             report, gateway, received_at_s = self._reports.get(address, (None, 0, now_s))
             fields = gateway, round(now_s - received_at_s), REPORT.pack(*report) if report else b""
-            entries.append(
-                _SNAPSHOT_ENTRY.pack(address, round(now_s - heard_at_s), self._is_lost(address), *fields)
-            )
+            flags = self._is_lost(address), self._has_failed_receiver(address, now_s)
+            entries.append(_SNAPSHOT_ENTRY.pack(address, round(now_s - heard_at_s), *flags, *fields))
         header = _UPTIME.pack(round(now_s - self._started_at_s))
         offsets = range(0, max(len(entries), 1), _ENTRIES_PER_PART)
         return [header + b"".join(entries[offset : offset + _ENTRIES_PER_PART]) for offset in offsets]
@@ -110,10 +113,11 @@ class HealthTable:
         except struct.error as error:
             raise MalformedPacketError(f"health snapshot part cannot have {len(part)} bytes") from error
         self._started_at_s = now_s - uptime_s
-        for address, silent_s, is_lost, gateway, age_s, report in entries:
+        for address, silent_s, is_lost, has_failed_receiver, gateway, age_s, report in entries:
             if self._roster.get_role(address) in _SILENCE_TIMEOUTS_S:
                 self._heard_at_s[address] = now_s - silent_s
                 self._lost_at_s[address] = now_s if is_lost else -math.inf
+                self._failed_receivers[address] = {address} if has_failed_receiver else set(), now_s
                 if gateway:
                     self._reports[address] = HealthReport._make(REPORT.unpack(report)), gateway, now_s - age_s
 
@@ -136,6 +140,8 @@ class HealthTable:
             return "unknown"
         if self._get_parent(address) == NO_MODEM:
             return "no_modem"
+        if self._has_failed_receiver(address, now_s):
+            return "receiver_failed"
         if now_s - self._get_report_time_s(address) > _SILENCE_TIMEOUTS_S[role]:
             return "no_uplink"  # A gateway hears its radio, but its reports do not arrive.
         if self._is_behind_failure(address, now_s):
@@ -176,6 +182,16 @@ class HealthTable:
 
     def _is_lost(self, address: int) -> bool:
         return address in self._lost_at_s and self._heard_at_s[address] <= self._lost_at_s[address]
+
+    def _has_failed_receiver(self, address: int, now_s: float) -> bool:
+        """A later report of a relay refutes that, because it needs a parent to send one."""
+        is_relay = self._roster.get_role(address) is Role.RELAY and address in self._reports
+        refuted_s = self._get_report_time_s(address) - _EVIDENCE_DELAY_MAX_S if is_relay else -math.inf
+        oldest_s = max(refuted_s, now_s - RELAY_SILENCE_TIMEOUT_S)
+        return any(
+            address in neighbors and reported_s > oldest_s
+            for neighbors, reported_s in self._failed_receivers.values()
+        )
 
     def _is_silent(self, address: int, now_s: float) -> bool:
         role = self._roster.get_role(address)

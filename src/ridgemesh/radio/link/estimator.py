@@ -47,6 +47,9 @@ _LOST_SILENCE_MIN_S = 60.0
 _JOINT_SILENCE_MIN_S = 145.0
 _RECEPTION_RANGE = 0.4, 0.9
 _PAGING_MISS_COUNT = 3
+_UNACKNOWLEDGED_SUSPICION = 0.35  # Of each such frame. Under contention, 70% of a link's frames may collide.
+_UNACKNOWLEDGED_COUNT_MAX = 60
+_UNACKNOWLEDGED_MEMORY_S = 900.0  # Nothing tests a link that is not used.
 # Costs, in perfect hops.
 _WEAK_LINK_COST = 26.0
 _WEAK_LINK_SCALE_DB = 2.4
@@ -62,6 +65,7 @@ _HANDHELD_FAILURE_COST = 0.15
 _RELAY_FAILURE_COST = 0.02
 _TURN_LOSS_WEIGHT = 2.5  # In a dense district, a handheld's lost frame costs a whole turn.
 _RESTART_COST = 0.25
+_ISOLATED_FAILURE_COST = 10.0  # Replaces the suspicion at a relay that hears no other.
 _SUSPICION_COST = 0.5
 
 
@@ -87,6 +91,8 @@ class Neighbor(NamedTuple):
     path_version: int = 0
     root: int = 0  # 0 until a beacon is heard.
     path: bytes = b""
+    hears_no_relay: bool = False
+    unacknowledged_count: float = 0.0  # Frames since its last acknowledgement. Its other frames leave this.
 
     @property
     def hop_count(self) -> int:
@@ -96,6 +102,10 @@ class Neighbor(NamedTuple):
 
 def _compute_miss_suspicion(neighbor: Neighbor) -> float:
     return -math.log(1 - min(max(neighbor.reception, _RECEPTION_RANGE[0]), _RECEPTION_RANGE[1]))
+
+
+def _is_strong(margin_db: float, reception: float) -> bool:
+    return reception > _STRONG_RECEPTION if math.isnan(margin_db) else margin_db > _STRONG_MARGIN_DB
 
 
 class LinkEstimator:
@@ -108,7 +118,7 @@ class LinkEstimator:
         is_handheld = self._is_handheld = context.role is Role.HANDHELD
         capacity = NEIGHBOR_COUNT_MAX[context.role]
         self._table = AddressTable(
-            context.arena, "radio_neighbors", capacity, f"dffeBBbee?IedeBH{DEPTH_MAX}p", Neighbor
+            context.arena, "radio_neighbors", capacity, f"dffeBBbee?IedeBH{DEPTH_MAX}p?e", Neighbor
         )
         self._time_scale = context.time_scale
         self._memory_s = (_HANDHELD_MEMORY_S if is_handheld else _RELAY_MEMORY_S) * context.time_scale
@@ -118,6 +128,7 @@ class LinkEstimator:
         self._context = context
         self.interference = 0.0
         self.pinned_address = 0
+        self._relay_heard_s = now_s  # Also by a frame that could not be verified.
         self.get_neighbor = self._table.get_record
 
     def __iter__(self) -> Iterator[Neighbor]:
@@ -145,6 +156,7 @@ class LinkEstimator:
 
     def record_unverified_beacon(self, sender: int, now_s: float) -> None:
         """Count a beacon of another timebase, because all relays of a district can start together."""
+        self._relay_heard_s = now_s
         if now_s < self._startup_end_s:
             self._unverified_mask |= 1 << self._context.roster.get_relay_index(sender) % 64
 
@@ -152,6 +164,7 @@ class LinkEstimator:
         """Update the estimate for the relay that sent `frame`, and return the previous one."""
         advertisement, beacon = frame.advertisement, frame.beacon
         assert advertisement is not None
+        self._relay_heard_s = now_s
         mean_db = math.nan if margin_db is None else margin_db
         if previous := self._table.get_record(frame.sender):
             _, heard_s, previous_db, reception, failure_count, _, sample_count, sequence = previous[:8]
@@ -161,7 +174,7 @@ class LinkEstimator:
             sample_count = min(sample_count + 1, 255)
             if previous_db == previous_db:  # Not NaN.
                 mean_db += min(1 - 1 / sample_count, retained_share) * (previous_db - mean_db)
-            if mean_db > _STRONG_MARGIN_DB if margin_db is not None else reception > _STRONG_RECEPTION:
+            if _is_strong(mean_db, reception):
                 clear_share = (1 - self.interference) * (1 - _INTERFERENCE_GAIN) ** (missed_count + 1)
                 self.interference = 1 - clear_share - _INTERFERENCE_GAIN
             gain = max(1 / (sample_count + _PRIOR_FRAME_COUNT), self._reception_gain)
@@ -188,6 +201,11 @@ class LinkEstimator:
             route = number, *route[1:]
             load = (previous.cost, previous.interference) if previous else load
         neighbor = Neighbor(frame.sender, *link, frame.sequence, *load, advertisement.has_uplink, *route)
+        if previous and previous.unacknowledged_count:
+            share = math.exp((previous.heard_s - now_s) / (_UNACKNOWLEDGED_MEMORY_S * self._time_scale))
+            if previous.hears_no_relay and frame.acks:  # It hears some handhelds.
+                share /= 2
+            neighbor = neighbor._replace(unacknowledged_count=previous.unacknowledged_count * share)
         if beacon:
             self.suspect_neighbors(beacon.paging_requests)
             neighbor = self._apply_beacon(neighbor, beacon, now_s)
@@ -219,6 +237,7 @@ class LinkEstimator:
             restart_count *= math.exp((booted_s - now_s) / _RESTART_MEMORY_S)
             restart_count = min(restart_count + (neighbor.root != 0), _RESTART_COUNT_MAX)
             booted_s = now_s - beacon.uptime_s
+        has_recovered = neighbor.hears_no_relay and not beacon.hears_no_relay
         return neighbor._replace(
             sequence_number=beacon.sequence_number,
             interval_s=beacon.interval_s,
@@ -227,6 +246,8 @@ class LinkEstimator:
             path_version=beacon.path_version,
             root=beacon.root,
             path=beacon.path,
+            hears_no_relay=beacon.hears_no_relay,
+            unacknowledged_count=0.0 if has_recovered else neighbor.unacknowledged_count,
         )
 
     def _rank_neighbor(self, neighbor: Neighbor, now_s: float) -> tuple[bool, bool, float]:
@@ -235,15 +256,23 @@ class LinkEstimator:
         return neighbor.address != self.pinned_address, is_unusable, self.compute_link_cost(neighbor, now_s)
 
     def record_ack(self, address: int) -> None:
-        if (neighbor := self._table.get_record(address)) and neighbor.failure_count:
+        neighbor = self._table.get_record(address)
+        if neighbor and (neighbor.failure_count or neighbor.unacknowledged_count):
             failure_count = 0 if self._is_handheld else neighbor.failure_count / 2
-            self._table.put_record(neighbor._replace(failure_count=failure_count))
+            self._table.put_record(neighbor._replace(failure_count=failure_count, unacknowledged_count=0.0))
 
     def record_failure(self, address: int) -> None:
         if neighbor := self._table.get_record(address):
             failure_count = min(neighbor.failure_count + 1, _FAILURE_COUNT_MAX)
             miss_count = min(neighbor.miss_count + 1, 255)
-            self._table.put_record(neighbor._replace(failure_count=failure_count, miss_count=miss_count))
+            unacknowledged_count = min(neighbor.unacknowledged_count + 1, _UNACKNOWLEDGED_COUNT_MAX)
+            self._table.put_record(
+                neighbor._replace(
+                    failure_count=failure_count,
+                    miss_count=miss_count,
+                    unacknowledged_count=unacknowledged_count,
+                )
+            )
 
     def clear_sequence_numbers(self) -> None:
         for neighbor in self._table:
@@ -277,6 +306,16 @@ class LinkEstimator:
         suspicions = (_compute_miss_suspicion(other) * silence_s / other.interval_s for other in self)
         return silence_s > _JOINT_SILENCE_MIN_S and sum(suspicions) > _LOST_SUSPICION
 
+    def hears_no_relay(self, now_s: float) -> bool:
+        """Return whether this relay has no other in range, or a receiver that has failed."""
+        is_silent = now_s - self._relay_heard_s > _JOINT_SILENCE_MIN_S * self._time_scale
+        return is_silent and (not self._table or self.are_all_lost(now_s))
+
+    def has_failed_receiver(self, neighbor: Neighbor, now_s: float) -> bool:
+        """Return whether `neighbor` hears no relay, although this one hears it well."""
+        is_strong = _is_strong(neighbor.margin_db, neighbor.reception)
+        return neighbor.hears_no_relay and is_strong and not self.is_overdue(neighbor, now_s)
+
     def is_overdue(self, neighbor: Neighbor, now_s: float) -> bool:
         return self._compute_suspicion(neighbor, now_s) > _OVERDUE_SUSPICION
 
@@ -306,7 +345,11 @@ class LinkEstimator:
         if neighbor.restart_count:
             restart_count = neighbor.restart_count * math.exp((neighbor.booted_s - now_s) / _RESTART_MEMORY_S)
             cost += _RESTART_COST * restart_count**3
-        return (
-            cost
-            + _SUSPICION_COST * max(self._compute_suspicion(neighbor, now_s) - _OVERDUE_SUSPICION, 0) ** 2
+        if neighbor.hears_no_relay:
+            cost += _ISOLATED_FAILURE_COST * neighbor.unacknowledged_count**2
+        # The worse direction counts.
+        suspicion = max(
+            self._compute_suspicion(neighbor, now_s),
+            _UNACKNOWLEDGED_SUSPICION * neighbor.unacknowledged_count,
         )
+        return cost + _SUSPICION_COST * max(suspicion - _OVERDUE_SUSPICION, 0) ** 2

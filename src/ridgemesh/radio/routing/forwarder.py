@@ -213,6 +213,8 @@ class Forwarder:
                 link.acknowledge_frame(frame, now_s)
             if frame.advertisement:
                 router.record_ack(0, frame.sender, now_s)
+                if packet.kind is PacketKind.PROOF:  # It follows the route of its message.
+                    router.neighbors.record_ack(frame.sender)
 
     def _compute_hop_key(self, hop: Hop) -> bytes:
         """A copy that names another relay is new, because the route of its reply differs.

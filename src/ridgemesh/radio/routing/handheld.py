@@ -330,7 +330,8 @@ class HandheldRouter(Router):
 
     def record_ack(self, next_hop: int, acknowledger: int, now_s: float, may_turn: bool = False) -> None:
         """A packet that may turn at a relay postpones no update, because no gateway need see it."""
-        self.neighbors.record_ack(acknowledger)
+        if next_hop:  # 0 stands for a packet from `acknowledger`, which need not hear this handheld.
+            self.neighbors.record_ack(acknowledger)
         neighbor = self.neighbors.get_neighbor(acknowledger)
         self.solicitor.reset_backoff()
         if not self._context.is_relay(next_hop) or (may_turn and self._is_in_other_tree(next_hop)):

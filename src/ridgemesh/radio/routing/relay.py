@@ -59,6 +59,7 @@ class RelayRouter(Router):
         self.is_command_reachable = True  # Over its own uplink. After a start, that is an assumption.
         self.is_command_confirmed = True  # Whether a coordinator has recently been heard there.
         self._root_cost = 0.0
+        self._hears_no_relay = False
         self.last_solicitor, self.solicited_s = 0, -math.inf
         self.path_version = context.random.getrandbits(8)
         self._path_id = self._get_path_id(context.own_address)
@@ -128,6 +129,7 @@ class RelayRouter(Router):
         lacks_command = self.has_uplink and self._lacks_command()
         self._refresh_sequence_number(now_s)
         return self._feasibility.complete_beacon(beacon, self.parent)._replace(
+            hears_no_relay=self.neighbors.hears_no_relay(now_s),
             lacks_command=lacks_command,
             has_secondary_route=self.secondary_route.is_advertised and not lacks_command,
         )
@@ -140,10 +142,12 @@ class RelayRouter(Router):
         move_count = self._move_count * math.exp((self._moved_s - now_s) / _MOVE_MEMORY_S)
         self._is_dense = self.neighbors.is_dense
         own_rank = self._rank_root(own_address)
+        self._check_receiver(now_s)
         candidates = [
             neighbor
             for neighbor in self.neighbors
             if neighbor.root
+            and not (self._hears_no_relay or neighbor.hears_no_relay)
             and (
                 neighbor.root != own_address
                 if neighbor.has_uplink
@@ -175,6 +179,13 @@ class RelayRouter(Router):
             self.secondary_route.select_next_hop(self.parent, self.tree.list_children(own_address), now_s)
         if self.secondary_route.is_advertised != was_advertised:
             self.beacons.restart_beacons(now_s)
+
+    def _check_receiver(self, now_s: float) -> None:
+        """Tell the neighbors at once that this node hears none of them, or hears them again."""
+        hears_no_relay = self.neighbors.hears_no_relay(now_s)
+        if hears_no_relay != self._hears_no_relay and len(self.neighbors):
+            self.beacons.restart_beacons(now_s)
+        self._hears_no_relay = hears_no_relay
 
     def _is_better_than_uplink(self, neighbor: Neighbor) -> bool:
         """The hold-down protects the routes of a root, which a started or reconnected gateway lacks."""
@@ -243,8 +254,11 @@ class RelayRouter(Router):
         self._observe_child(
             sender, beacon.path[0] == self._path_id if beacon.path else beacon.root == own_address
         )
-        route = beacon.root, frame.advertisement.has_uplink, beacon.path
-        is_changed = previous is None or (previous.root, previous.has_uplink, previous.path) != route
+        route = beacon.root, frame.advertisement.has_uplink, beacon.path, beacon.hears_no_relay
+        is_changed = (
+            previous is None
+            or (previous.root, previous.has_uplink, previous.path, previous.hears_no_relay) != route
+        )
         if is_changed or self._feasibility.is_urgent:
             self._update_parent(now_s)
         self._answer_sequence_request(beacon, now_s)

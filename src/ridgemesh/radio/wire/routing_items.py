@@ -32,6 +32,7 @@ _BEACON = struct.Struct(">4sBIBBBBH")
 _LACKS_COMMAND_FLAG = 0x8000
 _SECONDARY_ROUTE_FLAG = 0x4000
 _SEQUENCE_REQUEST_FLAG = 0x2000
+_HEARS_NO_RELAY_FLAG = 0x1000
 _SOLICITATION = struct.Struct(">BH4s")  # protocol version, target, nonce
 _REPORT = struct.Struct(">HB")  # parent, child count
 _TICKS_PER_S = 4
@@ -80,6 +81,7 @@ class Beacon(NamedTuple):
     has_secondary_route: bool = False  # The sender has a route to such a root of another tree.
     sequence_age_s: int = SEQUENCE_AGE_MAX_S
     sequence_request: SequenceRequest | None = None
+    hears_no_relay: bool = False  # The sender has no relay in range, or its receiver has failed.
 
     @property
     def sequence_number(self) -> int:
@@ -142,6 +144,7 @@ def _check_version(version: int) -> None:
 def encode_beacon(beacon: Beacon) -> bytes:
     request = beacon.sequence_request
     flags = _LACKS_COMMAND_FLAG * beacon.lacks_command | _SECONDARY_ROUTE_FLAG * beacon.has_secondary_route
+    flags |= _SEQUENCE_REQUEST_FLAG * bool(request) | _HEARS_NO_RELAY_FLAG * beacon.hears_no_relay
     header = _BEACON.pack(
         beacon.timebase_id,
         PROTOCOL_VERSION,
@@ -150,7 +153,7 @@ def encode_beacon(beacon: Beacon) -> bytes:
         round(beacon.interval_s / INTERVAL_STEP_S),
         beacon.path_version,
         len(beacon.paging_requests) << 4 | len(beacon.path),
-        flags | _SEQUENCE_REQUEST_FLAG * bool(request) | beacon.sequence_age_s,
+        flags | beacon.sequence_age_s,
     )
     if request:
         header += encode_compact_address(request.target) + request.age_s.to_bytes()
@@ -188,6 +191,7 @@ def parse_beacon(body: bytes) -> Beacon:
         bool(flags & _SECONDARY_ROUTE_FLAG),
         flags & SEQUENCE_AGE_MAX_S,
         request,
+        bool(flags & _HEARS_NO_RELAY_FLAG),
     )
 
 

@@ -19,6 +19,7 @@ const LISTED_TRACE_COUNT_MAX = 3;
 const STATES = {
   silent: { rank: 0, tone: "danger", label: "Silent" },
   no_modem: { rank: 1, tone: "danger", label: "No radio" },
+  receiver_failed: { rank: 1, tone: "danger", label: "Cannot receive" },
   no_uplink: { rank: 1, tone: "danger", label: "No uplink" },
   storage_failed: { rank: 1, tone: "danger", label: "Disk failed" },
   unconfirmed: { rank: 2, tone: "warning", label: "Behind a failed node" },
@@ -87,7 +88,7 @@ function describeRouter(record, nowS) {
     );
   }
   lines.push(...describeRadio(record));
-  const isDown = state === "silent" || state === "no_modem";
+  const isDown = ["silent", "no_modem", "receiver_failed"].includes(state);
   return { callSign, role, lines, links, location, parent: report?.parent, isDown, ...STATES[state] };
 }
 
