@@ -8,6 +8,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from support.radio_mesh import RadioMesh, create_settled_mesh
 
+from ridgemesh.core.radio_packet import UPLINK_ADDRESS
 from ridgemesh.radio.wire.routing_items import encode_sequence_code, parse_sequence_code
 
 FALSE_UPLINK_MAX_S = 300
@@ -123,3 +124,18 @@ def test_sequence_code_never_overstates_its_number(number, age_s, delay_s, time_
         parsed_number = parse_sequence_code(code, number + age_s + delay_s * time_scale, time_scale)
         assert parsed_number <= number
         assert age_s < 0 or parsed_number > number - time_scale - 1
+
+
+def test_packet_for_the_uplink_waits_at_its_relay_and_holds_no_other_back():
+    mesh = create_settled_mesh("g0-r1-r2-h3 r1-h4", loss=0)
+    mesh["g0"].set_uplink_available(False)
+    mesh.advance_time(30)
+    mesh.frames.clear()
+    relay, payloads = mesh["r2"], [bytes([index]) * 100 for index in range(12)]
+    for payload in payloads:
+        relay.send_payload(UPLINK_ADDRESS, payload)
+    assert mesh.transfer_payload("h3", "h4")
+    assert not any(payload in frame for _, frame in mesh.frames for payload in payloads)
+    mesh["g0"].set_uplink_available(True)
+    mesh.advance_time(200)
+    assert sorted(mesh["g0"].list_payloads()) == payloads

@@ -5,10 +5,10 @@ from support.radio_context import FIRST_HANDHELD, FIRST_RELAY, create_context
 
 from ridgemesh.core.radio_packet import PacketKind
 from ridgemesh.crypto.roster import Role
-from ridgemesh.radio.link.estimator import NEIGHBOR_COUNT_MAX, UNKNOWN_SEQUENCE
+from ridgemesh.radio.link.estimator import NEIGHBOR_COUNT_MAX
 from ridgemesh.radio.routing.handheld import HandheldRouter
 from ridgemesh.radio.routing.relay import RelayRouter
-from ridgemesh.radio.wire.frame import Frame
+from ridgemesh.radio.wire.frame import UNKNOWN_SEQUENCE, Frame
 from ridgemesh.radio.wire.routing_items import UPTIME_MAX_S, Advertisement, Beacon
 
 GATEWAY, PREFERRED_RELAY = 1, 9

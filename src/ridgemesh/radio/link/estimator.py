@@ -7,7 +7,7 @@ from typing import Any, NamedTuple
 from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.context import RadioContext
 from ridgemesh.radio.tables import AddressTable
-from ridgemesh.radio.wire.frame import SEQUENCE_MODULUS, Frame
+from ridgemesh.radio.wire.frame import SEQUENCE_MODULUS, UNKNOWN_SEQUENCE, Frame
 from ridgemesh.radio.wire.routing_items import (
     DEPTH_MAX,
     UPTIME_MAX_S,
@@ -19,7 +19,6 @@ from ridgemesh.radio.wire.routing_items import (
 NEIGHBOR_COUNT_MAX = {Role.HANDHELD: 8, Role.RELAY: 40, Role.GATEWAY: 32}
 DENSITY_MAX = 18
 DENSE_INTERVAL_S = 300.0
-UNKNOWN_SEQUENCE = -1  # As `Frame.sequence`: this node listens only part of the time, so a gap is no loss.
 
 _INITIAL_INTERVAL_S = 100.0  # Until a beacon is heard.
 # A handheld follows the shadowing of its links. A relay averages over it, because its moves cost airtime.

@@ -17,6 +17,8 @@ from ridgemesh.radio.wire.routing_items import (
     encode_sequence_code,
 )
 
+REQUEST_COUNT = 3  # A neighbor that is silent after so many requests is no longer awaited.
+
 _CODE_STEP_MIN_S = 12  # A smaller increase is not worth replacing the cost in an advertisement.
 
 
@@ -31,16 +33,24 @@ class Feasibility:
         self._advertised_number = -1  # The highest since the start, or since the last change of the timebase.
         self._available_number = 0  # The parent's, or the last that this node has issued as a root.
         self._requested_number = -1  # A neighbor needs a higher one than this.
-        self._awaited_neighbor = 0
+        self._loss_number = -1
+        self._awaited_neighbor = self._request_count = 0
         self._has_sent_code = False  # In the last frame.
         self.is_urgent = False
 
     def is_feasible(self, neighbor: Neighbor) -> bool:
-        return neighbor.sequence_number > self._advertised_number
+        return neighbor.sequence_number > max(
+            self._advertised_number, self._loss_number if neighbor.has_uplink else -1
+        )
+
+    def record_uplink_loss(self, now_s: float) -> None:
+        """Uplinks often fail together, so another counts only if its root has issued a number since."""
+        self._loss_number = int(self._context.clock.get_mesh_time_s(now_s))
 
     def await_neighbor(self, address: int, is_urgent: bool) -> None:
         """Name the infeasible neighbor that is better than the parent. The `address` 0 ends the wait."""
-        self._awaited_neighbor, self.is_urgent = address, is_urgent
+        if (address, is_urgent) != (self._awaited_neighbor, self.is_urgent):
+            self._awaited_neighbor, self.is_urgent, self._request_count = address, is_urgent, 0
 
     def issue_number(self, now_s: float) -> None:
         self._available_number = int(self._context.clock.get_mesh_time_s(now_s))
@@ -50,7 +60,7 @@ class Feasibility:
 
     def handle_timebase_change(self) -> None:
         self._advertised_number = min(self._advertised_number, 0)
-        self._available_number, self._requested_number = 0, -1
+        self._available_number, self._requested_number, self._loss_number = 0, -1, -1
 
     def record_request(self, beacon: Beacon) -> None:
         assert beacon.sequence_request is not None
@@ -67,8 +77,13 @@ class Feasibility:
         return self.is_requested and self._compute_next_number() > self._requested_number
 
     def _compute_next_number(self) -> int:
-        is_held = self.is_urgent or (self._awaited_neighbor and not self.is_requested)
-        return max(self._advertised_number, 0 if is_held else self._available_number)
+        return max(self._advertised_number, 0 if self._is_number_held else self._available_number)
+
+    @property
+    def _is_number_held(self) -> bool:
+        """A neighbor's request ends the hold, except during the first requests of an urgent wait."""
+        has_priority = self.is_urgent and self._request_count < REQUEST_COUNT
+        return self._awaited_neighbor != 0 and (has_priority or not self.is_requested)
 
     def take_code(self, now_s: float) -> int | None:
         """Return the number for an advertisement, or None. At least every other one keeps its cost."""
@@ -88,8 +103,9 @@ class Feasibility:
         if self._advertised_number > self._requested_number:
             self._requested_number = -1
         target, requested_number = parent * self.is_requested, self._requested_number
-        if self.is_urgent:
-            target, requested_number = self._awaited_neighbor, self._advertised_number
+        if self.is_urgent and self._is_number_held:
+            self._request_count += 1
+            target, requested_number = self._awaited_neighbor, max(self._advertised_number, self._loss_number)
 
         def compute_age_s(number: int, age_max_s: int) -> int:
             return min(max(math.floor(beacon.mesh_time_s) - number, 0), age_max_s)

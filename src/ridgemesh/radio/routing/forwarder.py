@@ -89,6 +89,8 @@ class Forwarder:
         return is_inbound or self._is_stalled(entry)
 
     def _is_stalled(self, entry: QueueEntry) -> bool:
+        if isinstance(self._router, RelayRouter) and self._router.awaits_uplink(entry):
+            return True
         return self._link.is_stalled(entry) or (entry.is_upward and self._is_unroutable(entry.destination))
 
     def _is_unroutable(self, destination: int) -> bool:
@@ -140,7 +142,7 @@ class Forwarder:
         has_new_message = any(map(_is_new_message, hops))
         if not hops[0].is_upward:
             own_hops = [hop for hop in hops if hop.next_hop == own_address or self._is_on_route(router, hop)]
-        elif next_hop == own_address or router.tree.find_path(next_hop):
+        elif next_hop == own_address or self._is_approaching(router, frame.sender, next_hop):
             is_open = not has_new_message or self._is_backlog_short(_OVERRUN_BYTES, now_s)
             own_hops = [
                 hop for hop in hops if is_open or not _is_new_message(hop) or self._is_duplicate(hop, now_s)
@@ -174,6 +176,12 @@ class Forwarder:
     def _is_whole(frame: Frame) -> bool:
         """Return whether the next hop of `frame` may be skipped. Each relay must learn from reports."""
         return frame.advertisement is None or not any(hop.packet.kind in _CONTROL_KINDS for hop in frame.hops)
+
+    @staticmethod
+    def _is_approaching(router: RelayRouter, sender: int, next_hop: int) -> bool:
+        """Return whether an upward hop leads toward this relay. A secondary route can lead away from it."""
+        path = router.tree.find_path(next_hop)
+        return bool(path) and sender not in path
 
     def _is_on_route(self, router: RelayRouter, hop: Hop) -> bool:
         """Return whether the downward `hop` is for an ancestor, which would pass it on to this relay."""
@@ -285,7 +293,7 @@ class Forwarder:
             is_delivered = self._deliver_whole_packet(packet, now_s)
             if not router.tree.find_path(hop.relay):  # It came by a secondary route.
                 return is_delivered
-        if packet.kind in _CONTROL_KINDS and router.ends_reports(packet.source):
+        if packet.kind in _CONTROL_KINDS and not router.parent:
             return packet.kind is PacketKind.ATTACH or self._deliver_packet(packet, now_s)
         if self._is_unroutable(packet.destination):
             router.beacons.add_paging_request(packet.destination, now_s)

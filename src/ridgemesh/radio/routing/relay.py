@@ -9,7 +9,7 @@ from ridgemesh.radio.context import RadioContext
 from ridgemesh.radio.link.estimator import Neighbor
 from ridgemesh.radio.link.queue import QueueEntry
 from ridgemesh.radio.routing.beacons import BeaconSchedule
-from ridgemesh.radio.routing.feasibility import Feasibility
+from ridgemesh.radio.routing.feasibility import REQUEST_COUNT, Feasibility
 from ridgemesh.radio.routing.handheld_routes import HandheldRouteTable, Presence, RelayTree
 from ridgemesh.radio.routing.last_hops import LastHopMonitor
 from ridgemesh.radio.routing.reports import REPORT_CHILD_COUNT_MAX, RelayReporter
@@ -35,6 +35,8 @@ _COST_PER_HANDHELD = 0.01  # Of a root, so that the trees take equal shares of t
 _ROOT_COST_MEMORY_S = 300.0
 _DEGRADED_ROOT_COST = 10.0
 _SOLICITATION_COUNT = 3
+# Any root uses these. A fragment can be part of a broadcast.
+_TREE_KINDS = PacketKind.ATTACH, PacketKind.ROUTING, PacketKind.GROUP, PacketKind.FRAGMENT
 _FIRST_REPORT_DELAY_S = 40.0  # A relay in a boot loop sends none.
 _REPORT_WINDOW_PER_HOP_S = 10.0  # The reports of a deep branch all cross its first link.
 _PAGING_FAILURE_COUNT = 3
@@ -128,7 +130,10 @@ class RelayRouter(Router):
         beacon = self.beacons.create_beacon(self.path_version, self.root, path, now_s)
         lacks_command = self.has_uplink and self._lacks_command()
         self._refresh_sequence_number(now_s)
-        return self._feasibility.complete_beacon(beacon, self.parent)._replace(
+        beacon = self._feasibility.complete_beacon(beacon, self.parent)
+        if beacon.sequence_request and beacon.sequence_request.target != self.parent:
+            self.neighbors.record_failure(beacon.sequence_request.target)
+        return beacon._replace(
             hears_no_relay=self.neighbors.hears_no_relay(now_s),
             lacks_command=lacks_command,
             has_secondary_route=self.secondary_route.is_advertised and not lacks_command,
@@ -143,6 +148,9 @@ class RelayRouter(Router):
         self._is_dense = self.neighbors.is_dense
         own_rank = self._rank_root(own_address)
         self._check_receiver(now_s)
+        has_own_route = self._is_uplink_available if not self.parent else super().has_uplink
+        if self._position[2] and not has_own_route:
+            self._feasibility.record_uplink_loss(now_s)
         candidates = [
             neighbor
             for neighbor in self.neighbors
@@ -165,7 +173,7 @@ class RelayRouter(Router):
         if position != self._position:
             if self._position[0] not in (0, self.parent):
                 self._move_count, self._moved_s = move_count + 1, now_s
-            if not self.parent:  # No outdated route through this node is feasible after the new number.
+            if not self.parent:
                 self._feasibility.issue_number(now_s)
             self.tree.remove_relay(self.parent)
             self.beacons.restart_beacons(now_s)
@@ -206,7 +214,12 @@ class RelayRouter(Router):
         feasible = [
             other for other in candidates if other.address == self.parent or feasibility.is_feasible(other)
         ]
-        best = self.neighbors.get_neighbor(self._find_best_parent(candidates, hysteresis, now_s))
+        awaitable = [
+            other
+            for other in candidates
+            if other.miss_count < REQUEST_COUNT or other.address == self.preferred_parent
+        ]
+        best = self.neighbors.get_neighbor(self._find_best_parent([*feasible, *awaitable], hysteresis, now_s))
         if best is None or best.address in (other.address for other in feasible):
             feasibility.await_neighbor(0, False)
             return best.address if best else 0
@@ -423,12 +436,6 @@ class RelayRouter(Router):
         relay = self.get_working_relay(destination)
         return relay != 0 and (relay == self._context.own_address or self.is_detour())
 
-    def ends_reports(self, source: int) -> bool:
-        """Without an uplink, a relay's reports end at the second gateway. The root pages what it lacks."""
-        if not self.parent or self.has_uplink or self._context.role is not Role.GATEWAY:
-            return not self.parent
-        return Role.GATEWAY in map(self._context.roster.get_role, self.tree.find_path(source)[1:])
-
     def find_relay(self, destination: int) -> int:
         """Return the relay that a downward packet for `destination` names, or 0."""
         record = self.handheld_routes.get_record(destination)
@@ -440,7 +447,7 @@ class RelayRouter(Router):
         If it does not answer, an outsider's packet awaits the routes, because no outbox repeats it.
         """
         if entry.is_upward:
-            return self.get_secondary_hop(entry) or self.parent
+            return self.get_secondary_hop(entry) or self.parent * (not self.awaits_uplink(entry))
         if entry.relay == self._context.own_address or entry.destination == NEARBY_ADDRESS:
             return entry.destination
         if path := self.tree.find_path(entry.relay):
@@ -452,6 +459,12 @@ class RelayRouter(Router):
             return former_hop
         awaits_route = self.is_recovering_routes and is_sent_once and entry.attempt_count > 0
         return 0 if awaits_route else entry.destination
+
+    def awaits_uplink(self, entry: QueueEntry) -> bool:
+        """Return whether `entry` stays here, because a root without an uplink has no use for it."""
+        if not entry.is_upward or self.has_uplink or self._context.is_handheld(entry.destination):
+            return False
+        return entry.destination != UPLINK_ADDRESS or entry.kind not in _TREE_KINDS
 
     def _find_former_hop(self, entry: QueueEntry) -> int:
         """Return the next hop to a gateway that has left this tree with the relay of `entry`, or 0.
@@ -494,7 +507,9 @@ class RelayRouter(Router):
 
     def is_further_along(self, node: int, entry: QueueEntry) -> bool:
         if not entry.is_upward:
-            return node in (entry.destination, entry.next_hop) or node in self.tree.find_path(entry.relay)
+            # No relay takes a frame for the destination, so its acknowledgement would be of another frame.
+            path = self.tree.find_path(entry.relay) if entry.next_hop != entry.destination else ()
+            return node in (entry.destination, entry.next_hop, *path)
         neighbor = self.neighbors.get_neighbor(node)
         if neighbor is None or (parent := self.neighbors.get_neighbor(self.parent)) is None:
             return node == entry.next_hop
