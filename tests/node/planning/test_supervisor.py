@@ -244,3 +244,26 @@ def test_truncated_reports_are_refused_and_change_nothing():
                 gateway, reporter.to_bytes(2) + bytes(size_bytes), 400
             )
     assert district.get_status() == status
+
+
+def test_revision_leaves_other_trees_alone():
+    district = create_planned_district()
+    shares, gateway = dict(district.shares), district.addresses["gateway1"]
+    district.handheld_counts[district.addresses["relay0"]] = 70
+    district.advance_time(700)
+    assert district.shares.pop(gateway) == shares.pop(gateway)
+    assert all(district.shares[relay].version != share.version for relay, share in shares.items())
+
+
+def test_relay_that_returns_from_a_long_outage_needs_no_revision():
+    district = ReportingDistrict(create_chain("gateway0", "relay0"))
+    district.handheld_counts[district.relays[0]] = 1
+    district.advance_time(400)
+    shares, relay = dict(district.shares), district.relays.pop()
+    del district.shares[relay]
+    district.advance_time(900)
+    assert len(district.get_status()["cells"]) == 1
+    district.relays.append(relay)
+    district.send_report(relay)
+    district.advance_time(60)
+    assert district.shares == shares

@@ -36,7 +36,8 @@ _REQUEST_DELAY_S = 240.0  # A relay that has just started reports by itself.
 _SETTLING_S = 60.0  # After a plan takes effect, the routes follow it.
 _REVIEW_INTERVAL_S = 600.0
 _DESIGN_RATE_PER_HOUR = 20  # Of a handheld. A plan for this peak also serves any lower load.
-_UTILIZATION_CHANGE_MAX = 0.15  # Beyond it, the appointments no longer fit the visits.
+# Beyond these, the appointments no longer fit the visits.
+_UTILIZATION_RISE_MAX, _PERIOD_RATIO_MAX = 0.15, 1.3
 
 
 class PlanSupervisor:
@@ -52,7 +53,7 @@ class PlanSupervisor:
         self._roster, self._own_address = roster, own_address
         self._send_message, self._random = send_message, random
         self._table = SurveyTable(roster)
-        self.shares: dict[int, RelayPlan] = {}
+        self.shares: dict[int, RelayPlan] = {}  # An absent relay keeps its share, for its return.
         self.state = "inactive"
         self.timer_s = math.inf
         self._timebase_id = b""
@@ -121,11 +122,12 @@ class PlanSupervisor:
             shares = plan.shares
         else:
             shares = {relay: template._replace(root=relay) for relay in gateways} if has_cells else {}
-        if timebase_id != self._timebase_id or _is_different(self.shares, shares):
-            self.shares, self._timebase_id = shares, timebase_id
-            if shares:
-                self._settled_s = now_s + notice_s + _SETTLING_S
-                self._retries.clear()
+        if timebase_id != self._timebase_id or not shares:
+            self.shares, self._timebase_id = {}, timebase_id
+        if revisions := _select_changed_trees(self.shares, shares):
+            self.shares |= revisions
+            self._settled_s = now_s + notice_s + _SETTLING_S
+            self._retries.clear()
 
     def _create_plan(
         self, template: RelayPlan, load_per_hour: int, now_s: float
@@ -191,17 +193,28 @@ class PlanSupervisor:
                     "is_confirmed": links[relay].version == share.version,
                 }
                 for relay, share in sorted(self.shares.items())
-                if not share.is_withdrawal
+                if relay in gateways and not share.is_withdrawal
             ],
         }
 
 
-def _is_different(shares: dict[int, RelayPlan], revisions: dict[int, RelayPlan]) -> bool:
-    def get_structure(share: RelayPlan) -> tuple[int, int, bool]:
-        return share.parent, share.frequency, share.is_withdrawal
+def _select_changed_trees(
+    shares: dict[int, RelayPlan], revisions: dict[int, RelayPlan]
+) -> dict[int, RelayPlan]:
+    """Return the `revisions` of each tree that `shares` no longer suit. The loss of a branch is no change."""
 
-    return shares.keys() != revisions.keys() or any(
-        get_structure(share) != get_structure(revisions[relay])
-        or abs(share.utilization - revisions[relay].utilization) > _UTILIZATION_CHANGE_MAX
-        for relay, share in shares.items()
-    )
+    def is_suitable(share: RelayPlan, revision: RelayPlan) -> bool:
+        return (
+            (share.parent, share.frequency, share.is_withdrawal)
+            == (revision.parent, revision.frequency, revision.is_withdrawal)
+            and revision.utilization <= share.utilization + _UTILIZATION_RISE_MAX
+            and revision.period_s <= share.period_s * _PERIOD_RATIO_MAX
+            and share.version == shares[share.root].version
+        )
+
+    changed_roots = {
+        revision.root
+        for relay, revision in revisions.items()
+        if relay not in shares or not is_suitable(shares[relay], revision)
+    }
+    return {relay: revision for relay, revision in revisions.items() if revision.root in changed_roots}
