@@ -247,12 +247,16 @@ def test_truncated_reports_are_refused_and_change_nothing():
 
 
 def test_revision_leaves_other_trees_alone():
-    district = create_planned_district()
-    shares, gateway = dict(district.shares), district.addresses["gateway1"]
-    district.handheld_counts[district.addresses["relay0"]] = 70
+    district = create_planned_district(
+        links=create_chain("gateway0", "relay0") + create_chain("gateway1", "gateway2")
+    )
+    shares = dict(district.shares)
+    district.handheld_counts[district.addresses["relay0"]] = 150
     district.advance_time(700)
-    assert district.shares.pop(gateway) == shares.pop(gateway)
-    assert all(district.shares[relay].version != share.version for relay, share in shares.items())
+    revised = {
+        name for name, relay in district.addresses.items() if district.shares.get(relay) != shares.get(relay)
+    }
+    assert revised == {"gateway0", "relay0"}
 
 
 def test_relay_that_returns_from_a_long_outage_needs_no_revision():
