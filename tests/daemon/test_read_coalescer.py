@@ -17,3 +17,12 @@ def test_only_a_moderate_rate_pauses_and_each_pause_ends(packets_per_s, is_pause
     assert transport.pause_reading.called == is_pause_expected
     expected_calls = [(INTERVAL_S, transport.resume_reading)] * transport.pause_reading.call_count
     assert [call.args for call in loop.call_later.call_args_list] == expected_calls
+
+
+def test_slow_reader_with_a_backlog_is_not_paused():
+    transport, loop = Mock(), Mock()
+    loop.time = (index / 4 for index in range(9)).__next__
+    coalescer = ReadCoalescer(transport, loop)
+    for _ in range(8):
+        coalescer.record_read(16_384, is_full=True)
+    assert not transport.pause_reading.called

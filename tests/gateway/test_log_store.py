@@ -158,10 +158,10 @@ def test_summaries_and_reads_cover_every_part_of_many_streams_once():
             response = store.answer_request(
                 1, Read(1, summary.start_position, end_position, summary.runs, 1000), True
             )
-            received, end_position = received + response.parts, response.start_position
+            received, end_position = received + response.list_parts(), response.start_position
     assert received == parts[::-1]
     response = store.answer_request(1, Read(1, 0, 2**40, [Run(bytes([5]) * 24, 6, 146)], 1000), True)
-    assert [parse_part(part).first_sequence for part in response.parts] == [145, 75]
+    assert [parse_part(part).first_sequence for part in response.list_parts()] == [145, 75]
 
 
 def write_checkpoint(slots, label, data):
@@ -209,7 +209,7 @@ def test_largest_requests_fit_in_one_datagram():
 
 
 def test_fragments_form_a_message_in_any_order_and_never_with_those_of_another():
-    first, second = (Parts(1, 1, 0, 0, [Random(seed).randbytes(1000)]) for seed in range(2))
+    first, second = (Parts(1, 1, 0, 0, [Random(seed).randbytes(1000)], []) for seed in range(2))
     assembler, datagrams = MessageAssembler(), encode_datagrams(second)[::-1]
     results = [assembler.add_datagram(1, data) for data in (*encode_datagrams(first)[:-1], *datagrams)]
     assert list(filter(None, results)) == [msgpack.encode(second)]

@@ -17,11 +17,12 @@ class ReadCoalescer:
         self._interval_start_s = loop.time()
         self._interval_bytes = 0
 
-    def record_read(self, size_bytes: int) -> None:
+    def record_read(self, size_bytes: int, is_full: bool = False) -> None:
+        """After a read that `is_full`, the socket has more, so a pause would save no wake-up."""
         self._interval_bytes += size_bytes
         now_s = self._loop.time()
         elapsed_s = now_s - self._interval_start_s
-        if elapsed_s < INTERVAL_S:
+        if elapsed_s < INTERVAL_S or is_full:
             return
         if RATE_MIN_BYTES_PER_S <= self._interval_bytes / elapsed_s <= RATE_MAX_BYTES_PER_S:
             self._transport.pause_reading()

@@ -66,7 +66,7 @@ class _HubConnection(BoundedConnection):
     def receive_bytes(self, data: bytes) -> None:
         if not self.is_closed:
             self._window.record_read(len(data), asyncio.get_running_loop().time())
-            self._coalescer.record_read(len(data))
+            self._coalescer.record_read(len(data), len(data) == READ_SIZE_BYTES)
             self._driver.call_handler(self._driver.node.receive_uplink_bytes, data)
 
     def _read_remaining_bytes(self, transport: asyncio.Transport) -> None:

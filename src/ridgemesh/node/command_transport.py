@@ -33,8 +33,12 @@ from ridgemesh.incident.streams.replica import StreamReplica
 from ridgemesh.messaging.model import Marker, Notice, is_position_report
 from ridgemesh.node.member_transport import COMMAND_REPLY_DELAY_MAX_S, DELIVERY_ID_COUNT_MAX, MemberTransport
 
-_GROUP_SIZE_MAX = 256
-_QUEUED_COUNT_MAX = 4096  # Further envelopes get no result, so their gateways turn to another owner.
+_GROUP_SIZE_MAX = 128  # About 0.25 s of CPU time, beside which a sync of 30 ms costs little.
+_QUEUED_COUNT_MAX = 2 * _GROUP_SIZE_MAX  # A further routine envelope gets the result BUSY.
+_BUSY_RETRY_DELAY_S = 1
+# A commit waits until nothing has arrived for the first time, or for at most the second. Overload then queues
+# here, where it can be refused, and not in the socket, where results and emergencies would wait behind it.
+_QUIET_TIME_S, _GATHERING_TIME_S_MAX = 0.002, 0.05
 _PROOF_LIFETIME_S = 60.0  # Its sender then retries anyway.
 _PROOF_COUNT_MAX = 2  # Of one message. A sender that asks again may not accept this coordinator's signature.
 
@@ -68,11 +72,12 @@ class CommandTransport(MemberTransport):
             messenger.receive_member_packet,
             messenger.resend_pending,
             count_storage_failures=lambda: messenger.store.failure_count,
+            get_timeout_s=replica.reader.get_timeout_s,
         )
         self._messenger, self._log, self._replica = messenger, messenger.log, replica
         self._requests: dict[tuple[int, int], _Request] = {}  # Not yet committed, by gateway and delivery id.
         self._request: _Request | None = None  # While the messenger handles it.
-        self._commit_due_s = math.inf
+        self._commit_due_s = self._gathering_end_s = math.inf
         self._proof_counts: OrderedDict[bytes, int] = OrderedDict()  # By key.
         self._carriers: OrderedDict[int, _Proof] = OrderedDict()  # Those with a record, by delivery id.
         self._waiting_proofs: list[_Proof] = []
@@ -89,6 +94,9 @@ class CommandTransport(MemberTransport):
 
     def receive_message(self, message: Message, now_s: float) -> None:
         super().receive_message(message, now_s)
+        if self._requests:
+            self._gathering_end_s = min(self._gathering_end_s, now_s + _GATHERING_TIME_S_MAX)
+            self._commit_due_s = min(self._gathering_end_s, now_s + _QUIET_TIME_S)
         sender, message_type, content = message.sender.short_address, *message[1:]
         if message_type == MessageType.OBSERVATIONS and parse_attachment_batch(content).has_come_online:
             self._replica.reader.request_poll(sender, now_s)
@@ -134,15 +142,17 @@ class CommandTransport(MemberTransport):
         is_envelope = packet.kind is PacketKind.MESSAGE and packet.destination == COMMAND_ADDRESS
         if not is_envelope or key in self._delivery_ids:
             super()._receive_delivery(sender, delivery, now_s)
-        elif len(self._requests) < _QUEUED_COUNT_MAX:
+        elif len(self._requests) < _QUEUED_COUNT_MAX or packet.is_emergency or key in self._requests:
             self._requests.setdefault(key, _Request(sender, delivery))
-            self._commit_due_s = now_s
+        else:
+            result = DeliveryResult(delivery.delivery_id, COMMAND_ADDRESS, Result.BUSY, _BUSY_RETRY_DELAY_S)
+            self._channel.send_message(sender, MessageType.DELIVERY_RESULT, result.encode(), now_s)
 
     def _commit_group(self, now_s: float) -> None:
         """The driver reads the socket between two calls, so a slower disk makes larger groups."""
         keys = sorted(self._requests, key=lambda key: not self._requests[key].delivery.packet.is_emergency)
         requests = [self._requests.pop(key) for key in keys[:_GROUP_SIZE_MAX]]
-        self._commit_due_s = now_s if self._requests else math.inf
+        self._commit_due_s, self._gathering_end_s = now_s if self._requests else math.inf, math.inf
         messenger, log, other_keys = self._messenger, self._log, self._log.unreplicated_keys
         store, events = messenger.store, messenger.context.events
         failure_count, event_count = store.failure_count, len(events)

@@ -60,9 +60,10 @@ class MemberTransport:
         commits: CommitTracker | None = None,
         count_storage_failures: Callable[[], int] = lambda: 0,
         has_uplink: Callable[[], bool] = lambda: True,
+        get_timeout_s: Callable[[int], float] | None = None,
     ) -> None:
         self._delivery_state = CoordinatorDeliveryState()
-        self.dispatcher = Dispatcher(channel, self._delivery_state, random)
+        self.dispatcher = Dispatcher(channel, self._delivery_state, random, get_timeout_s=get_timeout_s)
         self._channel = channel
         self._random = random
         self._receive_packet = receive_packet

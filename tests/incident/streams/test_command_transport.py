@@ -19,6 +19,7 @@ from support.stream_log import (
 from ridgemesh.core.errors import StorageError
 from ridgemesh.incident.sos import SosService
 from ridgemesh.messaging.model import COMMAND_RECIPIENT
+from ridgemesh.node import command_transport
 from ridgemesh.node.command_transport import CommandTransport
 
 LONG_TEXT = Random(1).randbytes(500).hex()
@@ -168,3 +169,16 @@ def test_store_has_no_plaintext_and_no_record_reaches_the_radio():
         gateway.host.log_flash.data.find(secret) < 0 for secret in (message_id, shared_id, handheld.address)
     )
     assert not [item for item in simulation.create_report()["violations"] if item["promise"] != "P1"]
+
+
+def test_overloaded_owner_defers_routine_envelopes_and_still_takes_an_sos(monkeypatch):
+    monkeypatch.setattr(command_transport, "_QUEUED_COUNT_MAX", 0)
+    simulation = create_command_district(1)
+    reporter, injured = simulation.handhelds
+    message_id = submit_message(reporter, COMMAND_RECIPIENT, "Glove found")
+    simulation.advance_time(5)
+    raise_alert(simulation, injured)
+    assert reporter.get_status(message_id) == "pending"
+    monkeypatch.setattr(command_transport, "_QUEUED_COUNT_MAX", 1)
+    simulation.wait_until(lambda: reporter.get_status(message_id) == "delivered", 10)
+    assert reporter.get_node_status()["messages"]["attempts"] == 1

@@ -72,7 +72,11 @@ class Parts(LogMessage, tag=3):
     boot_id: Count
     start_position: Count
     end_position: Count
-    parts: list[bytes]
+    stream_ids: list[bytes]  # Each is a tenth of a part, and most parts share a few.
+    parts: list[tuple[Count, bytes]]  # An index in `stream_ids`, and the rest of the part.
+
+    def list_parts(self) -> list[bytes]:
+        return [self.stream_ids[index] + data for index, data in self.parts if index < len(self.stream_ids)]
 
 
 class Write(LogMessage, tag=4):

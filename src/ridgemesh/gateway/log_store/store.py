@@ -25,7 +25,7 @@ from ridgemesh.gateway.log_store.messages import (
     Write,
     Written,
 )
-from ridgemesh.gateway.log_store.parts import PART_BYTES_MAX, parse_part
+from ridgemesh.gateway.log_store.parts import PART_BYTES_MAX, STREAM_ID_BYTES, parse_part
 from ridgemesh.gateway.log_store.ring import PAGE_BYTES, PartRing
 
 DEFAULT_STORE_BYTES = 32 * 2**20
@@ -167,7 +167,8 @@ class LogStore:
     def _read_parts(self, ring: PartRing, read: Read) -> Parts:
         end = min(read.end_position, ring.end_position)
         start, free_bytes = max(read.start_position, end - _SCANNED_BYTES_MAX), read.size_bytes_max
-        parts: list[bytes] = []
+        parts: list[tuple[int, bytes]] = []
+        indexes: dict[bytes, int] = {}  # By stream id.
         free_bytes = min(free_bytes, RESPONSE_BYTES_MAX)
         for position, data in ring.iterate_parts(start, end):
             part = parse_part(data)
@@ -179,5 +180,5 @@ class LogStore:
                 if parts and free_bytes < 0:
                     start = position + 1
                     break
-                parts.append(data)
-        return Parts(read.request_id, self._boot_id, start, end, parts)
+                parts.append((indexes.setdefault(part.stream_id, len(indexes)), data[STREAM_ID_BYTES:]))
+        return Parts(read.request_id, self._boot_id, start, end, list(indexes), parts)

@@ -72,7 +72,8 @@ class CoordinatorDeliveryState:
 class Dispatcher:
     """Repeats each packet until it is accepted. Before a repetition, it is offered to `deliver_locally`.
 
-    Without `owners`, every coordinator gets each packet for `command`.
+    Without `owners`, every coordinator gets each packet for `command`. `get_timeout_s(gateway)` is
+    the timeout that follows from a measured round trip.
     """
 
     def __init__(
@@ -82,7 +83,9 @@ class Dispatcher:
         random: Random,
         deliver_locally: Callable[[Packet, float], bool] = lambda packet, now_s: False,
         owners: OwnerTable | None = None,
+        get_timeout_s: Callable[[int], float] | None = None,
     ) -> None:
+        self._get_timeout_s = get_timeout_s
         self._owners = owners
         self.timer_s = math.inf
         self._channel = channel
@@ -108,7 +111,7 @@ class Dispatcher:
     def receive_result(self, sender: int, content: bytes, now_s: float) -> None:
         delivery_id, destination, result, retry_delay_s = parse_result(content)
         if self._owners and destination == COMMAND_ADDRESS:
-            self._owners.record_result(sender, delivery_id, now_s)
+            self._owners.record_result(sender, delivery_id, now_s, is_busy=result == Result.BUSY)
         if result != Result.UNKNOWN:
             self.record_serving_gateway(destination, sender)
         elif self._state.get_serving_gateway(destination):
@@ -188,6 +191,7 @@ class Dispatcher:
             recipients = [destination]
         elif not flags & DeliveryFlag.SEARCH and (gateway := self._state.get_serving_gateway(destination)):
             recipients = [gateway]
+            timeout_s = max(timeout_s, self._get_timeout_s(gateway) if self._get_timeout_s else 0)
         else:
             recipients = channel.roster.list_short_addresses(Role.GATEWAY)
             # Forwarding only finds a handheld that two gateways have conceded to each other.

@@ -72,13 +72,15 @@ class OwnerTable:
             owners.pop(coordinator, None)
         return coordinator in self._store_owners(owners, now_s)
 
-    def record_result(self, coordinator: int, delivery_id: int, now_s: float) -> None:
-        """Record the answer of `coordinator` to a packet for `command`."""
+    def record_result(self, coordinator: int, delivery_id: int, now_s: float, is_busy: bool = False) -> None:
+        """Record the answer of `coordinator` to a packet for `command`. One that `is_busy` is skipped."""
         if self._roster.get_role(coordinator) is not Role.COORDINATOR:
             return
         owners = self._load_owners()
         owner = owners.setdefault(coordinator, _Owner(coordinator, now_s))
         owner.record_contact(now_s)
+        if is_busy:
+            owner.deadline_s = now_s
         if delivery_id == owner.timed_id and owner.timed_lead_s < math.inf:
             sample_s, owner.timed_lead_s = max(owner.timed_lead_s, 1e-3), math.inf
             if not owner.round_trip_s:

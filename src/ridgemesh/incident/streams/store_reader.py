@@ -80,6 +80,11 @@ class StoreReader:
     def is_lacking(self) -> bool:
         return any(store.is_lacking for store in self.stores.values())
 
+    def get_timeout_s(self, gateway: int) -> float:
+        """Return the timeout of a request to `gateway`, or 0 unless it is known to answer."""
+        store = self.stores.get(gateway)
+        return store.link.get_timeout_s(0) if store and store.is_responsive else 0
+
     def set_gateways(self, gateways: list[int], now_s: float) -> None:
         """Call it with each roster."""
         self.stores = {gateway: self.stores.get(gateway) or Store() for gateway in gateways}
@@ -131,8 +136,9 @@ class StoreReader:
     def receive_parts(self, gateway: int, response: Parts, now_s: float) -> None:
         """May raise `StorageError`, and a timeout then repeats the request."""
         store = self.stores[gateway]
-        store.link.record_response(response.request_id, sum(map(len, response.parts)), now_s)
-        entries, is_readable = self._open_parts(gateway, response.parts)
+        parts = response.list_parts()
+        store.link.record_response(response.request_id, sum(map(len, parts)), now_s)
+        entries, is_readable = self._open_parts(gateway, parts)
         self._streams.merge_entries(entries)
         if store.summary and response.boot_id == store.summary.boot_id:
             store.checked.add_range(response.start_position, response.end_position)
