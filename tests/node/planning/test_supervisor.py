@@ -43,6 +43,7 @@ class ReportingDistrict:
         self.load_per_hour, self.now_s, self.timebase_id = load_per_hour, 0, b"base"
         self.frequency_counts = dict.fromkeys(self.levels_db, 8)
         self.handheld_counts = dict.fromkeys(self.levels_db, 15)
+        self.adopters = {}  # Of the relays that have left their planned parents, until their next share.
         self.shares, self.orders, self.deaf, self.planners = {}, [], set(), {}
         for address in sorted(self.addresses[f"coordinator{index}"] for index in range(2)):
             self.start_coordinator(address)
@@ -62,6 +63,7 @@ class ReportingDistrict:
             if relay not in self.deaf:
                 if order != REPORT_REQUEST:
                     self.shares[relay] = parse_order(order).share
+                    self.adopters.pop(relay, None)
                 self.send_report(relay)
 
     def send_report(self, relay):
@@ -73,7 +75,7 @@ class ReportingDistrict:
         data = encode_link_report(links)
         if relay == gateway:
             tree = [relay, *self.relays * (relay == self.gateways[0])]
-            parents = {address: share.parent for address, share in self.shares.items()}
+            parents = {address: share.parent for address, share in self.shares.items()} | self.adopters
             cells = [CellCount(cell, parents.get(cell, 0), self.handheld_counts[cell]) for cell in tree]
             mesh_time_s = MESH_TIME_OFFSET_S + self.now_s
             data = encode_tree_report(
@@ -271,3 +273,19 @@ def test_relay_that_returns_from_a_long_outage_needs_no_revision():
     district.send_report(relay)
     district.advance_time(60)
     assert district.shares == shares
+
+
+@pytest.mark.parametrize("has_restarted", [False, True])
+def test_displaced_relay_returns_only_if_a_restart_explains_its_move(has_restarted):
+    district = create_planned_district(links=[*LINKS[:2], *create_chain("gateway0", "relay1", margin_db=3)])
+    district.advance_time(900)
+    gateway, parent, child = (district.addresses[name] for name in ("gateway0", "relay0", "relay1"))
+    share = district.shares[child]
+    assert share.parent == parent
+    if has_restarted:
+        del district.shares[parent]
+        district.send_report(parent)
+    district.adopters[child] = gateway
+    district.advance_time(60)
+    assert district.shares[child].version != share.version
+    assert district.shares[child].parent == (parent if has_restarted else gateway)

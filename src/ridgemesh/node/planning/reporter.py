@@ -16,7 +16,7 @@ from ridgemesh.node.planning.messages import (
     TreeReport,
     parse_order,
 )
-from ridgemesh.radio.access.cells.switch import supports_cells
+from ridgemesh.radio.access.cells.switch import AccessMode, supports_cells
 from ridgemesh.radio.network import RadioNetwork
 from ridgemesh.radio.tables import AddressTable
 
@@ -64,12 +64,19 @@ class PlanReporter:
         if radio.parent != self._parent and self._interval_s:
             self._due_s, self._interval_s = min(self._due_s, now_s + TREE_REPORT_INTERVAL_S), 0
         self._parent = radio.parent
-        if now_s < self._due_s:
+        # A relay that has restarted among cells needs its share at once, and a root's reports are free.
+        if now_s < self._due_s and (self._interval_s or not self._is_report_urgent(radio, now_s)):
             return False
         interval_s = max(_REPORT_INTERVAL_GROWTH * self._interval_s, _REPORT_INTERVAL_MIN_S)
         self._interval_s = min(interval_s, _REPORT_INTERVAL_MAX_S) if radio.parent else TREE_REPORT_INTERVAL_S
         self._due_s = now_s + self._interval_s - 1
         return True
+
+    @staticmethod
+    def _is_report_urgent(radio: RadioNetwork, now_s: float) -> bool:
+        return (
+            not radio.parent or radio.get_status(now_s).get("cell", {}).get("mode") == AccessMode.CELL.value
+        )
 
     def record_messages(self, message_count: int, now_s: float) -> None:
         """Count messages that cross this gateway's boundary."""

@@ -57,8 +57,8 @@ class PlanSupervisor:
         self.state = "inactive"
         self.timer_s = math.inf
         self._timebase_id = b""
-        # The timebase, and each relay with whether it was a root.
-        self._reviewed_inputs: tuple[bytes, set[tuple[int, bool]]] | None = None
+        # The timebase, and each relay with whether it was a root, and displaced.
+        self._reviewed_inputs: tuple[bytes, set[tuple[int, bool, bool]]] | None = None
         self._standby_end_s = self._heartbeat_due_s = self._busy_s = -math.inf
         self._settled_s = self._review_due_s = -math.inf
         self._retries: dict[int, tuple[float, float]] = {}  # The next attempt and the interval, by relay.
@@ -107,7 +107,11 @@ class PlanSupervisor:
         (timebase_id, mesh_time_s), notice_s = clock, REVISION_NOTICE_S if has_cells else START_NOTICE_S
         effective_s = round(mesh_time_s) + notice_s
         template = RelayPlan(effective_s % 0xFFFF + 1, effective_s, frequency=0, period_s=0)
-        inputs = timebase_id, {(relay, relay == gateway) for relay, gateway in gateways.items()}
+        displaced = self._table.find_displaced_relays(self.shares, now_s)
+        inputs = (
+            timebase_id,
+            {(relay, relay == gateway, relay in displaced) for relay, gateway in gateways.items()},
+        )
         if load_per_hour is None:
             self.state, plan = "contention", None
         elif gateways.keys() - self._table.links.keys():
@@ -124,7 +128,7 @@ class PlanSupervisor:
             shares = {relay: template._replace(root=relay) for relay in gateways} if has_cells else {}
         if timebase_id != self._timebase_id or not shares:
             self.shares, self._timebase_id = {}, timebase_id
-        if revisions := _select_changed_trees(self.shares, shares):
+        if revisions := _select_changed_trees(self.shares, shares, displaced):
             self.shares |= revisions
             self._settled_s = now_s + notice_s + _SETTLING_S
             self._retries.clear()
@@ -199,9 +203,12 @@ class PlanSupervisor:
 
 
 def _select_changed_trees(
-    shares: dict[int, RelayPlan], revisions: dict[int, RelayPlan]
+    shares: dict[int, RelayPlan], revisions: dict[int, RelayPlan], displaced: set[int]
 ) -> dict[int, RelayPlan]:
-    """Return the `revisions` of each tree that `shares` no longer suit. The loss of a branch is no change."""
+    """Return the `revisions` of each tree that `shares` no longer suit. The loss of a branch is no change.
+
+    A `displaced` relay returns to its planned parent only for a new share.
+    """
 
     def is_suitable(share: RelayPlan, revision: RelayPlan) -> bool:
         return (
@@ -215,6 +222,6 @@ def _select_changed_trees(
     changed_roots = {
         revision.root
         for relay, revision in revisions.items()
-        if relay not in shares or not is_suitable(shares[relay], revision)
+        if relay not in shares or relay in displaced or not is_suitable(shares[relay], revision)
     }
     return {relay: revision for relay, revision in revisions.items() if revision.root in changed_roots}
