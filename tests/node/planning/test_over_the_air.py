@@ -43,6 +43,7 @@ def exchange_texts(district, round_count, interval_s):
 def busy_district(monkeypatch):
     """A district in cells. A lower threshold spares the test thousands of messages."""
     monkeypatch.setattr(supervisor, "START_LOAD_PER_HOUR", 200)
+    monkeypatch.setattr(supervisor, "START_MEAN_LOAD_PER_HOUR", 100)
     district = create_district()
     exchange_texts(district, 14, 30)
     assert list_modes(district) == ["cell"] * 4

@@ -110,10 +110,10 @@ def create_planned_district(**options):
 
 
 def test_light_load_gets_no_plan_and_a_rise_gets_one_within_a_minute():
-    district = ReportingDistrict(load_per_hour=900)
+    district = ReportingDistrict(load_per_hour=300)
     district.advance_time(1800)
     assert (district.shares, district.get_status()["state"]) == ({}, "contention")
-    district.load_per_hour = 1100
+    district.load_per_hour = 400
     district.advance_time(40)
     (effective_s,) = {share.effective_s for share in district.shares.values()}
     assert 0 <= MESH_TIME_OFFSET_S + district.now_s + START_NOTICE_S - effective_s < 40

@@ -20,8 +20,8 @@ from ridgemesh.radio.access.cells.switch import FREQUENCY_COUNT_MIN
 from ridgemesh.radio.planning.costs import create_planner_settings
 from ridgemesh.radio.planning.planner import CellPlan, create_plan
 
-START_LOAD_PER_HOUR = 2400  # Contention carries this in the worst districts, and with a third of the latency.
-START_TREE_LOAD_PER_HOUR = 1000
+# Of one tree, and the mean of all. Below these, contention keeps up, and has a third of the latency.
+START_LOAD_PER_HOUR, START_MEAN_LOAD_PER_HOUR = 700, 200
 # To deliver the shares, and for the relays to tell their handhelds. Contention delivers more slowly.
 START_NOTICE_S, REVISION_NOTICE_S = 180, 120
 IDLE_TIMEOUT_S = 1200.0  # At under half of the starting loads. The plan is then withdrawn.
@@ -81,7 +81,8 @@ class PlanSupervisor:
         if clock is None:
             self.state, self.timer_s = "inactive", math.inf
             return
-        load_share = max(sum(loads) / START_LOAD_PER_HOUR, max(loads) / START_TREE_LOAD_PER_HOUR)
+        total_limit = max(START_MEAN_LOAD_PER_HOUR * len(loads), START_LOAD_PER_HOUR)
+        load_share = max(max(loads) / START_LOAD_PER_HOUR, sum(loads) / total_limit)
         if load_share >= 0.5:
             self._busy_s = now_s
         if now_s < self._standby_end_s:
