@@ -8,15 +8,19 @@ from ridgemesh.incident.sos import SosService
 from ridgemesh.messaging.model import get_notice
 from ridgemesh.messaging.store.database import open_database
 
+FORGEABLE_BY_A_HANDHELD = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a sender lets no other handheld end its SOS"
+)
+
 
 def get_service(node):
     return SosService(node.node.messenger)
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing answers a repetition of an ended SOS")
 @pytest.mark.parametrize(
-    ("end", "is_for_command"), [("cancelled", True), ("closed", True), ("cancelled", False)]
+    ("end", "is_for_command"),
+    [("cancelled", True), ("closed", True), pytest.param("cancelled", False, marks=FORGEABLE_BY_A_HANDHELD)],
 )
 def test_restored_handheld_learns_that_its_sos_has_ended(end, is_for_command):
     simulation = create_command_district()

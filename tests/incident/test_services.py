@@ -56,7 +56,7 @@ def send_alert(network, **options):
 
 @settings(derandomize=True, deadline=None, max_examples=60)
 @given(
-    st.sampled_from(NoticeKind),
+    st.sampled_from(sorted({*NoticeKind} - {NoticeKind.SOS_OPEN})),
     st.text(max_size=40) | st.just("meet at the trailhead"),
     st.sampled_from([None, SUMMIT, Location(-90, 180, 20_000, 9000)]),
     st.text(max_size=12),

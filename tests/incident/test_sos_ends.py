@@ -376,7 +376,6 @@ def test_teammate_learns_of_a_reopening_that_nobody_has_acknowledged(rig):
     assert list_states(rig.teammate) == ["open"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a reopening is derived, and sends nothing")
 def test_unnamed_teammate_learns_of_an_unacknowledged_reopening(rig):
     notice_id = rig.alert_team()
     rig.base.is_online = rig.sender.has_uplink = True
@@ -537,7 +536,6 @@ def test_tak_alert_stays_at_the_newest_position_of_a_revoked_sender(rig, positio
         pytest.param(
             "cancelled",
             False,
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="nobody knows that it heard"),
             id="silent_neighbor",
         ),
     ],
@@ -658,13 +656,13 @@ def test_peer_that_still_shows_a_reopened_sos_as_closed_does_not_close_it():
     (closer, author, peer), (sender, _, _) = simulation.coordinators, simulation.handhelds
     revoke_node(simulation, closer, publisher=author)
     simulation.advance_time(200)
-    list_lapsed_answers = SosService._list_lapsed_answers
+    is_heard_after_failure = SosService._is_heard_after_failure
 
     def ignore_lapse_at_peer(service, *arguments):
         """So does a peer whose slow clock dates the sender's contact before the closure's failure."""
-        return [] if service._messenger is peer.node.messenger else list_lapsed_answers(service, *arguments)
+        return service._messenger is not peer.node.messenger and is_heard_after_failure(service, *arguments)
 
-    with patch.object(SosService, "_list_lapsed_answers", ignore_lapse_at_peer):
+    with patch.object(SosService, "_is_heard_after_failure", ignore_lapse_at_peer):
         simulation.restart_node(sender)
         simulation.wait_until(lambda: list_states(author.node) == ["open"], 600)
         call_node(author, SosService(author.node.messenger).acknowledge_alert, notice_id)
@@ -825,7 +823,6 @@ def test_coordinators_own_sos_is_open_after_its_closure_has_failed():
     assert list_states(rig.base) == list_states(rig.other) == ["open"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its author sees a private answer fail")
 def test_named_coordinator_learns_of_a_failed_private_acknowledgement():
     rig, _ = answer_silent_sender(SosService.acknowledge_alert)
     rig.network.advance_time(1800)
@@ -903,14 +900,7 @@ def test_resent_closure_of_a_reopened_sos_reaches_a_named_coordinator():
     assert [list_states(node) for node in (rig.base, rig.other, rig.sender)] == [["closed"]] * 3
 
 
-ONLY_SENDER_FORWARDS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only its sender passes a cancellation on"
-)
-
-
-@pytest.mark.parametrize(
-    "is_closed", [True, pytest.param(False, marks=ONLY_SENDER_FORWARDS, id="missed_cancellation")]
-)
+@pytest.mark.parametrize("is_closed", [True, pytest.param(False, id="missed_cancellation")])
 def test_absent_teammate_learns_of_the_cancellation_of_a_sender_that_is_then_off(rig, is_closed):
     notice_id = rig.alert_team()
     rig.base.is_online = rig.sender.has_uplink = True

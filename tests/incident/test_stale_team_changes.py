@@ -22,7 +22,8 @@ from ridgemesh.incident.timeline import Timeline
 from ridgemesh.messaging.model import COMMAND_RECIPIENT
 from ridgemesh.messaging.store.conversations import list_conversation_messages
 from ridgemesh.messaging.store.incidents import Incident
-from ridgemesh.messaging.versioned.kinds import TeamField, create_team_notice
+from ridgemesh.messaging.versioned.kinds import TeamField
+from ridgemesh.messaging.versioned.team_notices import create_team_notice
 
 
 class TeamRig(MemberNetwork):

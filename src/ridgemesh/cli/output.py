@@ -22,6 +22,7 @@ _NOTICE_LABELS = {
     "sos_ack": "[SOS acknowledged]",
     "sos_cancel": "[SOS cancelled]",
     "marker_removal": "[marker removed]",
+    "sos_open": "[SOS open again]",
     "sos_close": "[SOS closed]",
 }
 

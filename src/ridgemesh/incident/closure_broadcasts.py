@@ -8,14 +8,24 @@ import math
 from collections.abc import Callable
 from contextlib import suppress
 from dataclasses import replace
+from functools import partial
 
 from ridgemesh.core.errors import StorageError
-from ridgemesh.incident.sos import SOS_EXPIRY_S, SosService
+from ridgemesh.incident.sos import SOS_EXPIRY_S, SosAlert, SosService
 from ridgemesh.messaging.delivery.records import MessageRecord
 from ridgemesh.messaging.messenger import Messenger
-from ridgemesh.messaging.model import Notice, NoticeKind, OutboxMessage, PendingReason, get_notice
+from ridgemesh.messaging.model import (
+    COMMAND_RECIPIENT,
+    Notice,
+    NoticeKind,
+    OutboxMessage,
+    PendingReason,
+    get_notice,
+)
 from ridgemesh.messaging.store.conversations import get_steady_time_s
-from ridgemesh.messaging.store.sos import has_sent_group_message, list_sent_answers
+from ridgemesh.messaging.store.notices import list_sent_copies
+from ridgemesh.messaging.store.sos import has_sent_group_message, list_updated_alert_ids
+from ridgemesh.messaging.versioned.alert_notices import UPDATE_KINDS, get_notice_answer
 
 _POLL_INTERVAL_S = 60.0  # Each poll sends at most one broadcast.
 _LEASE_INTERVAL_S = 3.0
@@ -50,7 +60,7 @@ class ClosureBroadcaster:
 
     def handle_submission(self, notice: Notice, now_s: float) -> None:
         """Broadcast a reopening at once, because a takeover by another coordinator takes a minute or two."""
-        if notice.kind is NoticeKind.SOS_ACK and notice.text:
+        if notice.kind in (NoticeKind.SOS_ACK, NoticeKind.SOS_OPEN) and notice.text:
             self.timer_s = self._poll_due_s = now_s
 
     def handle_timer(self, now_s: float) -> None:
@@ -70,15 +80,18 @@ class ClosureBroadcaster:
 
     def _list_broadcasts(self, now_s: float) -> list[OutboxMessage]:
         """Return the answers that this coordinator is to repeat."""
-        steady_s = self._context.clock.get_steady_s()
-        answers = list_sent_answers(self._context.store, steady_s - SOS_EXPIRY_S)
-        message_ids = {answer.message_id for answer in answers}
-        self._due_times_s = {key: due_s for key, due_s in self._due_times_s.items() if key[0] in message_ids}
-        broadcasts = []
-        for answer in answers:
-            broadcast = self._select_broadcast(answer, steady_s - get_steady_time_s(answer))
-            if broadcast and self._is_broadcaster(answer, broadcast is not answer, now_s):
-                broadcasts.append(broadcast)
+        store, steady_s = self._context.store, self._context.clock.get_steady_s()
+        due_times_s, self._due_times_s, broadcasts = self._due_times_s, {}, []
+        for notice_id in list_updated_alert_ids(store, steady_s - SOS_EXPIRY_S):
+            alert = SosService(self._messenger).get_alert(notice_id)
+            copies = (copy for kind in UPDATE_KINDS for copy in list_sent_copies(store, kind, notice_id))
+            if answer := max(copies, key=partial(_rank_update, alert.sender), default=None):
+                self._due_times_s |= {
+                    k: time_s for k, time_s in due_times_s.items() if k[0] == answer.message_id
+                }
+                broadcast = self._select_broadcast(alert, answer, steady_s - get_steady_time_s(answer))
+                if broadcast and self._is_broadcaster(answer, broadcast is not answer, now_s):
+                    broadcasts.append(broadcast)
         return broadcasts
 
     def _send_next_broadcast(self, answers: list[OutboxMessage], now_s: float) -> None:
@@ -97,19 +110,23 @@ class ClosureBroadcaster:
     def _get_due_time_s(self, answer: OutboxMessage) -> float:
         return self._due_times_s.get((answer.message_id, get_notice(answer).kind), -math.inf)
 
-    def _select_broadcast(self, answer: OutboxMessage, age_s: float) -> OutboxMessage | None:
+    def _select_broadcast(self, alert: SosAlert, answer: OutboxMessage, age_s: float) -> OutboxMessage | None:
         """Return `answer` if it still holds, or an unsaved withdrawal that directly follows it, or None."""
-        notice, service = get_notice(answer), SosService(self._messenger)
-        alert = service.get_alert(notice.notice_id)
-        if notice.kind is NoticeKind.SOS_CLOSE:
-            return answer if alert.end and age_s >= _PROOF_TIMEOUT_S else None
-        if alert.end is None:
-            return answer if age_s < SOS_EXPIRY_S else None
-        if withdrawal := service.create_withdrawal(alert):
-            return replace(
-                answer, content=withdrawal, is_emergency=False, order_key=(answer.order_key or 0) + 1
-            )
-        return None
+        notice, state = get_notice(answer), alert.status
+        if notice.kind is NoticeKind.SOS_CANCEL:
+            is_current = answer.recipient == COMMAND_RECIPIENT
+        elif notice.kind is NoticeKind.SOS_CLOSE:
+            is_needed = answer.proven_at_s is None or get_notice_answer(notice).round_number > 0
+            is_current = bool(alert.end) and is_needed and age_s >= _PROOF_TIMEOUT_S
+        elif not (state.was_closed and get_notice_answer(notice).round_number):
+            return None  # No handheld has a closure that it reverses.
+        elif state.is_end_confirmed and state.answer.kind is not NoticeKind.SOS_CLOSE:
+            withdrawal = SosService(self._messenger).create_update(alert, NoticeKind.SOS_CLOSE, True)
+            order_key = (answer.order_key or 0) + 1
+            return replace(answer, content=withdrawal, is_emergency=False, order_key=order_key)
+        else:
+            is_current = alert.end is None
+        return answer if is_current and age_s < SOS_EXPIRY_S else None
 
     def _is_broadcaster(self, answer: OutboxMessage, is_withdrawn: bool, now_s: float) -> bool:
         """The coordinator that sends a pending `answer` also broadcasts it. Afterward, a lease decides."""
@@ -118,3 +135,15 @@ class ClosureBroadcaster:
             self._lease_ids.append(answer.message_id[:_LEASE_ID_BYTES])
             return self._acquire_lease(self._lease_ids[-1], now_s)
         return not answer.author or reason not in (None, PendingReason.STANDBY)
+
+
+def _rank_update(sender: bytes, message: OutboxMessage) -> tuple[int, ...]:
+    """The highest is the copy for the SOS's `sender`, or for `command`, of the update in force."""
+    notice = get_notice(message)
+    return (
+        notice.kind is NoticeKind.SOS_CANCEL,
+        get_notice_answer(notice).sequence,
+        message.recipient in (sender, COMMAND_RECIPIENT),
+        message.order_key or 0,
+        message.row_id,
+    )

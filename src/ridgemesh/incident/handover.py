@@ -274,7 +274,8 @@ class HandoverSender:
     def _has_untrusted_closure(self, alert: OutboxMessage) -> bool:
         """A thief may have closed the SOS, so a person must see it. An acknowledgement gets its end."""
         context, notice_id = self._context, get_notice(alert).notice_id
-        closures = list_received_copies(context.store, NoticeKind.SOS_CLOSE, notice_id)
+        kinds = NoticeKind.SOS_CLOSE, NoticeKind.SOS_CANCEL
+        closures = (end for kind in kinds for end in list_received_copies(context.store, kind, notice_id))
         return any(
             context.is_revoked(context.get_author(closure)) for closure in closures
         ) and not list_sent_copies(context.store, NoticeKind.SOS_CANCEL, notice_id)

@@ -4,7 +4,7 @@ import math
 from contextlib import suppress
 from dataclasses import replace
 
-from ridgemesh.core.errors import InputError, StorageError
+from ridgemesh.core.errors import InputError, NotFoundError, StorageError
 from ridgemesh.core.radio_packet import Packet, PacketKind
 from ridgemesh.crypto.roster import Member, Role
 from ridgemesh.incident.closure_broadcasts import ClosureBroadcaster
@@ -13,6 +13,7 @@ from ridgemesh.incident.log import IncidentLog
 from ridgemesh.incident.markers import forward_removal
 from ridgemesh.incident.shared_outbox import OutboxArbiter, SharedOutbox
 from ridgemesh.incident.sos import SosService
+from ridgemesh.incident.sos_monitor import SosMonitor
 from ridgemesh.incident.sos_repeats import SosRepeater
 from ridgemesh.incident.team_changes import TeamService
 from ridgemesh.messaging.context import MessagingContext
@@ -20,7 +21,7 @@ from ridgemesh.messaging.delivery.records import FragmentStatusRecord
 from ridgemesh.messaging.messenger import Messenger
 from ridgemesh.messaging.model import Notice, NoticeKind
 
-_ALERT_KINDS = (NoticeKind.SOS, NoticeKind.SOS_CANCEL, NoticeKind.SOS_CLOSE)
+_ALERT_KINDS = (NoticeKind.SOS, NoticeKind.SOS_CANCEL, NoticeKind.SOS_CLOSE, NoticeKind.SOS_OPEN)
 
 
 class IncidentMessenger(Messenger):
@@ -45,6 +46,7 @@ class IncidentMessenger(Messenger):
         )
         self._sos_repeater = SosRepeater(context, self._members, self.broadcasts, self.fanout, now_s)
         self._handover = HandoverSender(context, self._members, self._sos_repeater.repeat_end, now_s)
+        self._monitor = SosMonitor(self, arbiter and arbiter.acquire_lease, now_s)
         self._closures = (
             ClosureBroadcaster(
                 self, self._members.records.restore_record, arbiter and arbiter.acquire_lease, now_s
@@ -56,7 +58,7 @@ class IncidentMessenger(Messenger):
     def get_timer(self) -> float:
         shared_timer_s = self._shared_outbox.get_timer() if self._shared_outbox else math.inf
         closure_timer_s = self._closures.timer_s if self._closures else math.inf
-        sender_timer_s = min(self._sos_repeater.timer_s, self._handover.timer_s)
+        sender_timer_s = min(self._sos_repeater.timer_s, self._handover.timer_s, self._monitor.timer_s)
         return min(super().get_timer(), sender_timer_s, shared_timer_s, closure_timer_s)
 
     def receive_member_packet(self, packet: Packet, now_s: float) -> None:
@@ -87,6 +89,7 @@ class IncidentMessenger(Messenger):
     def _handle_delivery_timers(self, now_s: float) -> None:
         if self._shared_outbox:
             self._shared_outbox.handle_timer(now_s)
+        self._monitor.handle_timer(now_s)
         if self._closures:
             self._closures.handle_timer(now_s)
         self._sos_repeater.handle_timer(now_s)
@@ -104,13 +107,15 @@ class IncidentMessenger(Messenger):
         self._sos_repeater.handle_submission(notice, now_s)
         if self._closures:
             self._closures.handle_submission(notice, now_s)
-        if notice.kind is NoticeKind.SOS_CLOSE and self.log:
-            with suppress(StorageError):  # The resend is saved, and `sos close` can still tell the field.
-                SosService(self).complete_resent_closure(notice.notice_id, now_s)
+        self._monitor.handle_submission(notice, now_s)
+        if notice.kind in (NoticeKind.SOS_ACK, NoticeKind.SOS_CLOSE):
+            # The resend is saved, and a person can still answer the present round.
+            with suppress(StorageError, InputError, NotFoundError):
+                SosService(self).renew_resent_answer(notice, now_s)
 
-    def _handle_repetition(self, notice: Notice) -> None:
+    def _handle_repetition(self, notice: Notice, now_s: float) -> None:
         if notice.kind is NoticeKind.SOS:
-            SosService(self).record_repetition(notice.notice_id)
+            self._monitor.handle_repetition(notice.notice_id, now_s)
 
     def _handle_received_notice(self, notice: Notice, now_s: float) -> None:
         self.alert_notice_count += notice.kind in _ALERT_KINDS

@@ -41,6 +41,7 @@ OPEN_INTERVAL_S = 140.0  # With its transit, a repetition reaches a new coordina
 ACKNOWLEDGED_INTERVAL_S = 900.0
 TEAMMATE_COUNT_MAX = 12
 
+_END_KINDS = NoticeKind.SOS_CANCEL, NoticeKind.SOS_CLOSE
 _JITTER_RANGE = (0.75, 1.0)
 _AGE_SHARE = 0.1  # The interval grows with the age of an SOS that is acknowledged, or is this old:
 _STALE_AGE_S = 72 * 3600
@@ -133,13 +134,13 @@ class SosRepeater:
     def handle_reception(self, notice: Notice, now_s: float) -> None:
         """Follow a closure, and repeat the end of an SOS to the members that still acknowledge it."""
         notice_id = notice.notice_id
-        if notice.kind not in (NoticeKind.SOS_ACK, NoticeKind.SOS_CLOSE):
+        if notice.kind not in (NoticeKind.SOS_ACK, *_END_KINDS):
             return
         if not (
             list_sent_copies(self._store, NoticeKind.SOS, notice_id) and (end := self._find_end(notice_id))
         ):
             return
-        if notice.kind is NoticeKind.SOS_CLOSE:
+        if notice.kind in _END_KINDS:
             self._schedule_check(notice_id, now_s)
             return
         copies = list_sent_copies(self._store, get_notice(end).kind, notice_id)
@@ -357,11 +358,11 @@ class SosRepeater:
         return self._closure_records[notice_id]
 
     def _find_end(self, notice_id: bytes) -> InboxMessage | OutboxMessage | None:
-        """Return this node's cancellation, or else a coordinator's closure."""
+        """Return this node's cancellation, or else the end that a coordinator has sent it."""
         if cancellations := list_sent_copies(self._store, NoticeKind.SOS_CANCEL, notice_id):
             return cancellations[0]
-        closures = list_received_copies(self._store, NoticeKind.SOS_CLOSE, notice_id)
-        return next(filter(self._context.is_from_coordinator, closures), None)
+        ends = (end for kind in _END_KINDS for end in list_received_copies(self._store, kind, notice_id))
+        return next(filter(self._context.is_from_coordinator, ends), None)
 
     def _is_acknowledged(self, notice_id: bytes, copies: list[OutboxMessage]) -> bool:
         """Return whether a chosen recipient has answered. If a coordinator is among them, one must have."""

@@ -25,7 +25,8 @@ from ridgemesh.messaging.store.conversations import get_steady_time_s
 from ridgemesh.messaging.store.notices import list_received_copies, list_sent_copies
 from ridgemesh.messaging.store.versioned import merge_record, read_record
 from ridgemesh.messaging.versioned.core import Data, VersionedRecord, merge_values
-from ridgemesh.messaging.versioned.kinds import MemberField, RecordKind, TeamField, create_team_notice
+from ridgemesh.messaging.versioned.kinds import MemberField, RecordKind, TeamField
+from ridgemesh.messaging.versioned.team_notices import create_team_notice
 
 TEAM_SIZE_MAX = 50
 ASSIGNMENT_BYTES_MAX = 1000

@@ -9,7 +9,8 @@ from ridgemesh.messaging.model import MessageStatus
 from ridgemesh.messaging.store.teams import list_unproven_team_notices
 from ridgemesh.messaging.store.versioned import read_held_records, read_records
 from ridgemesh.messaging.versioned.core import VersionedRecord
-from ridgemesh.messaging.versioned.kinds import OWN_KEY, MemberField, RecordKind, TeamField, list_records
+from ridgemesh.messaging.versioned.kinds import OWN_KEY, MemberField, RecordKind, TeamField
+from ridgemesh.messaging.versioned.notices import list_records
 
 OUTDATED = "outdated"
 

@@ -37,12 +37,15 @@ class LastContact(NamedTuple):
     confirmed_silence_s: float  # The time since the last reception that no single wall clock can inflate.
 
 
-def list_last_contacts(context: MessagingContext) -> dict[bytes, LastContact]:
-    """Return each sender's last contact. The steady clock confirms a silence, as do two wall clocks."""
+def list_last_contacts(context: MessagingContext, address: bytes | None = None) -> dict[bytes, LastContact]:
+    """Return the last contact of each sender, or only that of `address`.
+
+    The steady clock confirms a silence, as do two wall clocks.
+    """
     clock = context.clock
     recent_messages = (m for m in context.store.list_inbox(limit=20) if context.find_member(m.sender))
     confirmed_utc_s = next((min(m.created_at_s, m.received_at_s) for m in recent_messages), 0.0)
-    rows = list_last_receptions(context.store)
+    rows = list_last_receptions(context.store, address)
     steady_s = clock.get_steady_s()
     silences_s = {row.address: steady_s - (row.heard_at_s - row.clock_offset_s) for row in rows}
     contacts = {
@@ -52,12 +55,14 @@ def list_last_contacts(context: MessagingContext) -> dict[bytes, LastContact]:
         )
         for address, heard_at_s, offset_s, received_steady_s, received_by_s in rows
     }
-    for address, time_s, offset_s in list_last_confirmations(context.store):
+    confirmations = list_last_confirmations(context.store, address)
+    logged_contacts = list_logged_contacts(context.store, address)
+    for address, time_s, offset_s in confirmations:
         silence_s = steady_s - (time_s - offset_s)
         if silence_s < silences_s.get(address, math.inf) - _TIME_TOLERANCE_S:
             silence_s = max(silence_s, confirmed_utc_s - time_s)
             contacts[address] = LastContact(clock.convert_time_s(time_s, offset_s), silence_s)
-    for address, time_s, merged_at_s, offset_s in list_logged_contacts(context.store):
+    for address, time_s, merged_at_s, offset_s in logged_contacts:
         time_s_max = clock.convert_time_s(merged_at_s, offset_s)
         time_s = min(time_s, time_s_max)
         if address not in contacts or time_s > contacts[address].heard_at_s + _TIME_TOLERANCE_S:

@@ -3,6 +3,7 @@
 import math
 from collections.abc import Iterator, Sequence, Set
 from contextlib import contextmanager
+from functools import partial
 from typing import Any
 
 from ridgemesh.core.errors import InputError, MalformedPacketError, StorageError
@@ -52,6 +53,8 @@ from ridgemesh.messaging.store.messages import LOST_MESSAGE_COUNTER, RECOVERY_CO
 from ridgemesh.messaging.store.quota import QuotaError
 
 IDEMPOTENCY_KEY_BYTES_MAX = 256
+
+_LOGGED_KINDS = NoticeKind.MARKER_REMOVAL, NoticeKind.SOS_OPEN, NoticeKind.SOS_CANCEL
 
 
 class Messenger:
@@ -120,7 +123,9 @@ class Messenger:
         Raises `InputError` for an invalid argument, and `StorageError` if the message was not saved.
         """
         self._check_membership()
-        is_local = self._is_own_marker(recipient, content) or self._is_resend_to_self(recipient, original)
+        is_local = self._is_delivered_by_log(recipient, content) or self._is_resend_to_self(
+            recipient, original
+        )
         is_lxmf = not is_local and self._validate_recipient(recipient)
         if is_lxmf and isinstance(content, Marker):
             content = _describe_point(content.location, content.kind.capitalize(), content.text)
@@ -359,7 +364,7 @@ class Messenger:
     def _handle_sent_notice(self, notice: Notice, now_s: float) -> None:
         """Called after the commit of `send_notice`. A subclass may override it."""
 
-    def _handle_repetition(self, notice: Notice) -> None:
+    def _handle_repetition(self, notice: Notice, now_s: float) -> None:
         """Called after the commit of a `notice` that its sender repeats outside its outbox."""
 
     def _handle_received_notice(self, notice: Notice, now_s: float) -> None:
@@ -368,11 +373,11 @@ class Messenger:
     def _handle_fragment_status(self, sender: Member, status: FragmentStatusRecord, now_s: float) -> None:
         """Called for each authenticated `status`. A subclass may override it."""
 
-    def _is_own_marker(self, recipient: bytes, content: Content) -> bool:
-        """A coordinator's marker for `command`, or its removal, is delivered once it is in its own log."""
-        is_removal = isinstance(content, Notice) and content.kind is NoticeKind.MARKER_REMOVAL
+    def _is_delivered_by_log(self, recipient: bytes, content: Content) -> bool:
+        """A coordinator's change of a marker or an SOS is delivered to `command` by its own log."""
+        is_update = isinstance(content, Notice) and content.kind in _LOGGED_KINDS
         is_logged = recipient == COMMAND_RECIPIENT and self.context.incident_log is not None
-        return is_logged and (is_removal or isinstance(content, Marker))
+        return is_logged and (is_update or isinstance(content, Marker))
 
     def _is_resend_to_self(self, recipient: bytes, original: OutboxMessage | None) -> bool:
         """The shared outbox delivers another coordinator's order to this one without the network."""
@@ -438,12 +443,14 @@ class Messenger:
             )
             if message.is_shared and self.context.incident_log:
                 self.context.incident_log.append_submission([message], encoded.plaintext)
-                if self._is_own_marker(recipient, message.content):
+                if self._is_delivered_by_log(recipient, message.content):
                     proof = self._members.sign_own_proof(message.message_id)
                     message = self.store.save_proof(message.message_id, proof, self.context.get_utc_s())
                     self.context.incident_log.append_outcome(message)
         if message.proof:
-            self.context.emit_event(MessageEvent(EventKind.DELIVERED, message))
+            self.store.call_after_commit(
+                partial(self.context.emit_event, MessageEvent(EventKind.DELIVERED, message))
+            )
             return message
         transfer = self._create_transfer(message, encoded.is_lxmf, encoded.plaintext)
         self._outbox.add_message(message, transfer, expiry_s, now_s)

@@ -62,6 +62,7 @@ class NoticeKind(StrEnum):
     SOS_CLOSE = "sos_close"  # A coordinator ends an SOS that its sender cannot cancel.
     TEAM = "team"  # The recipient's team of the day and its assignment. Without a `team`, it has left one.
     MARKER_REMOVAL = "marker_removal"  # `notice_id` is the marker's id.
+    SOS_OPEN = "sos_open"  # An answer has failed, so the SOS is open again. It is sent only as `records`.
 
 
 GROUP_NOTICE_KINDS = (NoticeKind.GROUP, NoticeKind.CALLOUT)

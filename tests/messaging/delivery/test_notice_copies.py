@@ -75,7 +75,7 @@ def test_assignment_that_loses_is_listed_before_the_one_in_force(network, sender
     assert [(m.content.text, m.is_late) for m in messages if m.author] == [("STOP", False), ("Enter", True)]
 
 
-@pytest.mark.parametrize("kind", list(NoticeKind))
+@pytest.mark.parametrize("kind", sorted({*NoticeKind} - {NoticeKind.SOS_OPEN}))
 @pytest.mark.parametrize(
     "change",
     [{"text": "Other"}, {"team": "Dogs"}, {"location": Location(46.5, 7.5)}, {"fix_age_s": 9}],

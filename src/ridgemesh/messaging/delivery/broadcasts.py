@@ -40,6 +40,7 @@ from ridgemesh.messaging.delivery.repairs import REPAIR_INTERVAL_S
 from ridgemesh.messaging.delivery.replies import create_record_packet
 from ridgemesh.messaging.model import GROUP_NOTICE_KINDS, Notice, NoticeKind, OutboxMessage, PendingReason
 from ridgemesh.messaging.store.notices import list_received_copies
+from ridgemesh.messaging.versioned.alert_notices import UPDATE_KINDS
 from ridgemesh.radio.broadcast import (
     BROADCAST_BYTES_MAX,
     BROADCAST_HEADER_BYTES,
@@ -55,7 +56,6 @@ REPEAT_INTERVAL_S = 600.0
 REPEAT_UNPROVEN_COUNT_MIN = int(REPEAT_INTERVAL_S / REPAIR_INTERVAL_S)
 
 _NEARBY_KINDS = (NoticeKind.SOS, NoticeKind.SOS_CANCEL, NoticeKind.SOS_CLOSE)
-_ANSWER_KINDS = (NoticeKind.SOS_ACK, NoticeKind.SOS_CLOSE)
 _REPEAT_INTERVAL_GROWTH = 2
 _UNVERIFIED_COUNT_MAX = 16
 _SIGNATURE_DOMAIN = b"ridgemesh broadcast 1"
@@ -117,7 +117,7 @@ class Broadcaster:
         context: MessagingContext,
         outbox: Outbox,
         handle_notice: Callable[[Notice, float], None] = lambda notice, now_s: None,
-        handle_repetition: Callable[[Notice], None] = lambda notice: None,
+        handle_repetition: Callable[[Notice, float], None] = lambda notice, now_s: None,
     ) -> None:
         self.timer_s = math.inf
         self._handle_notice = handle_notice
@@ -214,20 +214,20 @@ class Broadcaster:
             return
         notice, own_member = record.content, context.roster.get_member(context.short_address)
         is_from_command = sender.role is Role.COORDINATOR
-        kinds = *GROUP_NOTICE_KINDS, *_NEARBY_KINDS, *(_ANSWER_KINDS if is_from_command else ())
+        kinds = *GROUP_NOTICE_KINDS, *_NEARBY_KINDS, *(UPDATE_KINDS if is_from_command else ())
         if not isinstance(notice, Notice) or notice.kind not in kinds:
             raise MalformedPacketError(f"broadcast from {sender.call_sign!r} is not a group message")
         if own_member is None or own_member == sender or notice.team not in ("", own_member.team):
             return
         key = context.get_pairwise_keys(sender.address).receive_key
         message_id = compute_message_id(key, encode_canonical_message(record))
-        if is_from_command and notice.kind in _ANSWER_KINDS:
+        if is_from_command and notice.kind in UPDATE_KINDS:
             if not list_received_copies(context.store, NoticeKind.SOS, notice.notice_id):
                 return
             accept_record(context, message_id, sender.address, record, Label.DELAYED, is_from_command=True)
         elif notice.kind in _NEARBY_KINDS:  # It is repeated for hours, so it does not count as prompt.
             accept_record(context, message_id, sender.address, record, Label.DELAYED)
-            self._handle_repetition(notice)
+            self._handle_repetition(notice, now_s)
         elif accept_record(context, message_id, sender.address, record, Label.PROMPT, False, is_from_command):
             proof = self._signer.create_shortest_proof(sender, message_id)
             # The proof is held for minutes, in which the author's shift may end.

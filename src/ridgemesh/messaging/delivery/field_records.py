@@ -13,7 +13,7 @@ from ridgemesh.messaging.model import (
     MarkerKind,
     TypedPayload,
 )
-from ridgemesh.messaging.versioned.kinds import describe_payload
+from ridgemesh.messaging.versioned.notices import describe_payload
 
 FIELD_CODE_MIN = 8
 

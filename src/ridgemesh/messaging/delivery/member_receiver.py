@@ -72,7 +72,7 @@ class MemberReceiver:
         outbox: Outbox,
         command_keys: CommandKeys,
         handle_notice: Callable[[Notice, float], None],
-        handle_repetition: Callable[[Notice], None],
+        handle_repetition: Callable[[Notice, float], None],
     ) -> None:
         self._handle_notice = handle_notice
         self._handle_repetition = handle_repetition
@@ -167,7 +167,7 @@ class MemberReceiver:
                 self._save_message(reception, record, b"", now_s)
                 context.record_contact(reception.sender.address, context.get_utc_s(), is_shared=False)
                 if isinstance(record.content, Notice):
-                    self._handle_repetition(record.content)
+                    self._handle_repetition(record.content, now_s)
             case MessageRecord():
                 message_id, is_new = self._save_message(reception, record, b"", now_s)
                 is_routine = not (record.is_emergency or record.variant)

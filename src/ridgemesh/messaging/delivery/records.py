@@ -70,7 +70,7 @@ FRAGMENT_DATA_BYTES = ENVELOPE_BYTES_MAX - TAG_BYTES - _CONTROL_HEADER.size - 2
 FRAGMENT_COUNT_MAX = -(-_MESSAGE_BYTES_MAX // FRAGMENT_DATA_BYTES)
 
 _NOTICE_LOCATION_SIZES = (0, COMPACT_LOCATION_BYTES, WIDE_LOCATION.size)
-_NOTICE_KINDS = tuple(NoticeKind)
+_NOTICE_KINDS = tuple(NoticeKind)[:FIELD_CODE_MIN]
 # The usual location record is 5 flag bits and one number, whose last digits are an accuracy of up to 85 m,
 # a creation time from 2026 to 2061, and sequence 0. Its size tells it from the general form.
 _SHORT_LOCATION_RECORD_BYTES = 13

@@ -27,19 +27,25 @@ class LastConfirmation(NamedTuple):
     clock_offset_s: float
 
 
-def list_last_receptions(store: MessageStore) -> list[LastReception]:
+def format_address_filter(address: bytes | None) -> str:
+    """Return an SQL condition with the parameter `address`. None selects every row."""
+    return "address = ?" if address else "? IS NULL"
+
+
+def list_last_receptions(store: MessageStore, address: bytes | None = None) -> list[LastReception]:
     query = (
         "SELECT address, heard_at_s, heard_offset_s, received_steady_s, received_by_s FROM contacts"
-        " WHERE heard_at_s IS NOT NULL"
+        f" WHERE heard_at_s IS NOT NULL AND {format_address_filter(address)}"
     )
-    return list(map(LastReception._make, store.execute_statement(query)))
+    return list(map(LastReception._make, store.execute_statement(query, address)))
 
 
-def list_last_confirmations(store: MessageStore) -> list[LastConfirmation]:
+def list_last_confirmations(store: MessageStore, address: bytes | None = None) -> list[LastConfirmation]:
     query = (
-        "SELECT address, confirmed_at_s, confirmed_offset_s FROM contacts WHERE confirmed_at_s IS NOT NULL"
+        "SELECT address, confirmed_at_s, confirmed_offset_s FROM contacts"
+        f" WHERE confirmed_at_s IS NOT NULL AND {format_address_filter(address)}"
     )
-    return list(map(LastConfirmation._make, store.execute_statement(query)))
+    return list(map(LastConfirmation._make, store.execute_statement(query, address)))
 
 
 def list_proving_outsiders(store: MessageStore) -> list[tuple[bytes, float]]:

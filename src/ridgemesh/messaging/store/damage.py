@@ -49,7 +49,7 @@ _WORKING_ROWS = {
     table: f"row_id IN (SELECT * FROM (SELECT row_id FROM {table} ORDER BY 1 DESC LIMIT {_NEWEST_ROW_COUNT})"
     f" UNION ALL SELECT row_id FROM {table} WHERE {condition})"
     for table, condition in {
-        "inbox": "notice_kind IN ('sos', 'sos_ack', 'sos_cancel', 'sos_close')",
+        "inbox": "notice_kind IN ('sos', 'sos_ack', 'sos_cancel', 'sos_close', 'sos_open')",
         "outbox": "status = 'pending'"
         " OR order_key = (SELECT max(order_key) FROM outbox WHERE order_key IS NOT NULL)"
         " OR fix_order_key = (SELECT max(fix_order_key) FROM outbox WHERE fix_order_key IS NOT NULL)",

@@ -6,6 +6,7 @@ it. It is stored unchanged, with the time of the merge as an upper bound that is
 
 from typing import NamedTuple
 
+from ridgemesh.messaging.store.contacts import format_address_filter
 from ridgemesh.messaging.store.messages import MessageStore
 
 
@@ -29,5 +30,6 @@ def save_logged_contact(store: MessageStore, contact: LoggedContact) -> None:
     )
 
 
-def list_logged_contacts(store: MessageStore) -> list[LoggedContact]:
-    return list(map(LoggedContact._make, store.execute_statement(f"SELECT {_COLUMNS} FROM logged_contacts")))
+def list_logged_contacts(store: MessageStore, address: bytes | None = None) -> list[LoggedContact]:
+    query = f"SELECT {_COLUMNS} FROM logged_contacts WHERE {format_address_filter(address)}"
+    return list(map(LoggedContact._make, store.execute_statement(query, address)))

@@ -71,6 +71,7 @@ _COPIED_COLUMNS = (
 )
 _STATEMENT = struct.Struct(f"{BLS_PUBLIC_KEY_BYTES}s{len(get_share_signed_bytes(bytes(SHARE_ID_BYTES)))}s")
 _Message = TypeVar("_Message", InboxMessage, OutboxMessage)
+_RECORD_CARRIERS = "('payload', 'team', 'sos_ack', 'sos_cancel', 'sos_close', 'sos_open')"
 _WRITTEN_ORDER = ("list_row_id", "order_key", "row_id")
 _get_checked_values = itemgetter(*CHECKED_COLUMNS.split(", "))
 _EMPTY_CONTENT = dict.fromkeys(CHECKED_COLUMNS.split(", "))
@@ -308,7 +309,7 @@ class MessageStore:
         """Merge the versioned records of every intact message, after a migration or a recovery."""
         for table, select_messages in ("inbox", self.select_inbox), ("outbox", self.select_outbox):
             is_intact = f"NOT {HAS_MESSAGE_MISMATCH_SQL} AND NOT {format_row_mismatch_sql(table)}"
-            for message in select_messages(f"WHERE notice_kind IN ('team', 'payload') AND {is_intact}"):
+            for message in select_messages(f"WHERE notice_kind IN {_RECORD_CARRIERS} AND {is_intact}"):
                 merge_message(self, message)
 
     def _merge_records(self, message: _Message) -> _Message:
@@ -514,6 +515,10 @@ class MessageStore:
     def _write_row(self, command: str, values: dict[str, Any]) -> list[sqlite3.Row]:
         statement = f"{command} ({', '.join(values)}) VALUES ({format_placeholders(values)}) RETURNING *"
         return self.execute_statement(statement, *values.values())
+
+    def count_changes(self) -> int:
+        """Return how many rows this connection has ever changed."""
+        return self._database.total_changes
 
     def count_changed_rows(self) -> int:
         """Return how many rows the last statement changed. RETURNING would create a temporary table."""

@@ -1,9 +1,11 @@
 """Queries for SOS notices."""
 
 import math
+from collections.abc import Iterator
+from contextlib import contextmanager
 
-from ridgemesh.messaging.model import COMMAND_RECIPIENT, InboxMessage, Notice, NoticeKind, OutboxMessage
-from ridgemesh.messaging.store.messages import MessageStore
+from ridgemesh.messaging.model import InboxMessage, Notice, NoticeKind, OutboxMessage
+from ridgemesh.messaging.store.messages import MessageStore, format_placeholders
 
 _ANSWER_KINDS = (NoticeKind.SOS_ACK, NoticeKind.SOS_CLOSE)
 _NEWEST_ALERTS = """
@@ -28,25 +30,16 @@ _ENDED_ALERTS = """
         UNION SELECT notice_id FROM outbox WHERE notice_kind = 'sos'
     )"""
 
-# An acknowledgement has a text only if it follows a closure.
-_SENT_ANSWERS = """
-    WHERE notice_kind IN ('sos_ack', 'sos_close')
-    AND (created_at_s - clock_offset_s > ?1 OR notice_kind = 'sos_ack' AND text != '' AND EXISTS (
-        SELECT 1 FROM inbox WHERE notice_kind IN ('sos_cancel', 'sos_close')
-        AND notice_id = outbox.notice_id AND received_at_s - clock_offset_s > ?1
-    ))
-    AND iif(notice_kind = 'sos_ack', text != '', proven_at_s IS NULL OR EXISTS (
-        SELECT 1 FROM outbox AS reopening WHERE reopening.notice_kind = 'sos_ack'
-        AND reopening.notice_id = outbox.notice_id AND reopening.text != ''
-    ))
-    AND EXISTS (
-        SELECT 1 FROM inbox
-        WHERE notice_kind = 'sos' AND notice_id = outbox.notice_id AND +sender = outbox.recipient
-    ) AND NOT EXISTS (
-        SELECT 1 FROM outbox AS later WHERE later.notice_kind = outbox.notice_kind
-        AND later.notice_id = outbox.notice_id AND later.recipient = outbox.recipient
-        AND (later.order_key, later.row_id) > (outbox.order_key, outbox.row_id)
-    ) ORDER BY +row_id"""
+_UPDATED_ALERTS = """
+    SELECT notice_id FROM outbox WHERE notice_kind IN ('sos_ack', 'sos_close', 'sos_open', 'sos_cancel')
+    AND created_at_s - clock_offset_s > ?1 AND (notice_kind != 'sos_ack' OR text != '')
+    UNION SELECT notice_id FROM inbox
+    WHERE notice_kind IN ('sos_cancel', 'sos_close') AND received_at_s - clock_offset_s > ?1
+    INTERSECT SELECT notice_id FROM inbox WHERE notice_kind = 'sos'"""
+_UNPROVEN_ANSWERS = f"""
+    SELECT notice_id FROM outbox WHERE notice_kind IN ('sos_ack', 'sos_close') AND proven_at_s IS NULL
+    INTERSECT SELECT * FROM ({_UNENDED_ALERTS})"""
+_LAPSE_COUNTERS = "FROM counters WHERE name BETWEEN 'lapsed_closure ' AND 'lapsed_closure g'"
 
 
 def list_newest_alert_ids(store: MessageStore, limit: int) -> list[bytes]:
@@ -69,13 +62,20 @@ def list_own_alert_ids(store: MessageStore) -> list[bytes]:
     return _select_ids(store, "SELECT DISTINCT notice_id FROM outbox WHERE notice_kind = 'sos'")
 
 
-def list_sent_answers(store: MessageStore, after_steady_s: float) -> list[OutboxMessage]:
-    """Return each SOS's last reopening, and its last closure if that is unproven or follows a reopening.
+def list_updated_alert_ids(store: MessageStore, after_steady_s: float) -> list[bytes]:
+    """Return the received alerts that ended or reopened after the steady time `after_steady_s`."""
+    return _select_ids(store, _UPDATED_ALERTS, after_steady_s)
 
-    These are the copies for the SOS's sender, from after the steady time `after_steady_s`.
-    An older reopening is included if an end of its SOS was received after that time.
-    """
-    return store.select_outbox(_SENT_ANSWERS, after_steady_s)
+
+def list_unproven_answer_ids(store: MessageStore) -> list[bytes]:
+    """Return the alerts that may not have ended, and that have an answer without a proof."""
+    return _select_ids(store, _UNPROVEN_ANSWERS)
+
+
+def list_relayable_cancellation_ids(store: MessageStore, after_steady_s: float) -> list[bytes]:
+    """Only a cancellation that states its record can request a relay."""
+    query = "SELECT DISTINCT notice_id FROM inbox WHERE notice_kind = 'sos_cancel' AND payload IS NOT NULL"
+    return _select_ids(store, f"{query} AND received_at_s - clock_offset_s > ?", after_steady_s)
 
 
 def has_sent_group_message(store: MessageStore, after_steady_s: float) -> bool:
@@ -84,16 +84,6 @@ def has_sent_group_message(store: MessageStore, after_steady_s: float) -> bool:
         " AND created_at_s - clock_offset_s > ? LIMIT 1"
     )
     return bool(store.execute_statement(query, after_steady_s))
-
-
-def is_closure_superseded(store: MessageStore, notice_id: bytes) -> bool:
-    """Return whether the last answer that `command` has written to the SOS `notice_id` acknowledges it."""
-    query = (
-        "SELECT notice_kind FROM inbox WHERE notice_kind IN ('sos_ack', 'sos_close') AND notice_id = ?"
-        " AND +sender = ? ORDER BY +order_key DESC LIMIT 1"
-    )
-    rows = store.execute_statement(query, notice_id, COMMAND_RECIPIENT)
-    return bool(rows) and rows[0][0] == NoticeKind.SOS_ACK
 
 
 def record_answer_failures(store: MessageStore, messages: list[OutboxMessage], steady_s: float) -> None:
@@ -115,24 +105,14 @@ def _get_failure_counter_name(answer: OutboxMessage) -> str:
     return f"answer_failure_s {answer.message_id.hex()}"
 
 
-def mark_closure_lapsed(store: MessageStore, closure: InboxMessage) -> None:
-    store.advance_counter(_get_lapse_counter_name(closure), 1)
-
-
-def is_closure_lapsed(store: MessageStore, closure: InboxMessage) -> bool:
-    """Return whether the SOS was repeated after the expiry of `closure`, or its author has reopened it."""
-    query = (
-        "SELECT 1 FROM inbox AS closure CROSS JOIN inbox AS reopening USING (notice_id)"
-        " WHERE closure.row_id = ? AND reopening.notice_kind = 'sos_ack' AND reopening.text != ''"
-        " AND +reopening.sender = closure.sender AND +reopening.order_key > closure.order_key"
-    )
-    return bool(
-        store.get_counter(_get_lapse_counter_name(closure)) or store.execute_statement(query, closure.row_id)
-    )
-
-
-def _get_lapse_counter_name(closure: InboxMessage) -> str:
-    return f"lapsed_closure {closure.message_id.hex()}"
+@contextmanager
+def take_lapsed_closures(store: MessageStore) -> Iterator[list[InboxMessage]]:
+    """Yield the closures that a database of schema 7 had marked as lapsed, and then delete those marks."""
+    names = _select_ids(store, f"SELECT name {_LAPSE_COUNTERS}")
+    ids = [bytes.fromhex(str(name).split()[1]) for name in names]
+    yield store.select_inbox(f"WHERE message_id IN ({format_placeholders(ids)})", *ids)
+    if names:
+        store.execute_statement(f"DELETE {_LAPSE_COUNTERS}")
 
 
 def _select_ids(store: MessageStore, query: str, *parameters: object) -> list[bytes]:

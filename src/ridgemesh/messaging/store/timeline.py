@@ -26,7 +26,8 @@ _EVENT = """
     notice_kind, text, team, members, arrival_delay_s,
     CASE WHEN notice_kind = 'team' AND team != '' THEN change_at_s
         ELSE coalesce(notice_id, iif(recipient = :command, order_key, NULL), message_id) END,
-    iif(notice_kind IN ('answer', 'sos_ack', 'sos_close', 'marker_removal'), coalesce(order_key, author), 0)
+    iif(notice_kind IN ('answer', 'sos_ack', 'sos_close', 'sos_open', 'marker_removal'),
+        coalesce(order_key, author), 0)
 """
 # A notice has a row for each recipient, and one of them may be this node.
 _QUERY = f"""

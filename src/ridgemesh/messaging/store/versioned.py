@@ -1,7 +1,7 @@
-"""The table of versioned records, and which messages may change it.
+"""The table of versioned records, and which messages may change which row.
 
-A row's `holder` is empty for this node's replica. At a coordinator, it can also be the address of a member,
-for what that member is known to hold. Only `command` writes a replica, so a handheld can forge no state.
+A row's `holder` is empty for this node's replica. Otherwise it is the party that has sent or proven those
+values. Only `command` writes the replica of a team, and a reader of an alert decides which holders count.
 """
 
 from contextlib import AbstractContextManager
@@ -14,7 +14,8 @@ from ridgemesh.messaging.store.checksums import (
 from ridgemesh.messaging.store.errors import DamagedRowError
 from ridgemesh.messaging.versioned.codec import encode_records, parse_records
 from ridgemesh.messaging.versioned.core import VersionedRecord
-from ridgemesh.messaging.versioned.kinds import OWN_KEY, RecordKind, list_records
+from ridgemesh.messaging.versioned.kinds import OWN_KEY, RecordKind
+from ridgemesh.messaging.versioned.notices import list_records
 
 OWN_REPLICA = b""
 
@@ -43,6 +44,12 @@ def read_records(store: SqlStore, kind: int) -> dict[bytes, VersionedRecord]:
 def read_held_records(store: SqlStore, kind: int) -> dict[tuple[bytes, bytes], VersionedRecord]:
     """Return the records of `kind` that members have proven or reported, by holder and key."""
     return _select_records(store, "kind = ? AND holder > ?", kind, OWN_REPLICA)
+
+
+def read_holders(store: SqlStore, kind: int, key: bytes) -> dict[bytes, VersionedRecord]:
+    """Return one record as each holder has it."""
+    records = _select_records(store, "kind = ? AND key = ?", kind, key)
+    return {holder: record for (holder, _), record in records.items()}
 
 
 def _select_records(
@@ -74,12 +81,13 @@ def merge_record(store: SqlStore, record: VersionedRecord, holder: bytes = OWN_R
 def merge_message(store: SqlStore, message: InboxMessage | OutboxMessage) -> None:
     """Merge the records in `message`. Call it in the transaction that saves the message or its proof."""
     for record in list_records(message.content):
+        is_alert = record.kind == RecordKind.ALERT
         if isinstance(message, InboxMessage):
-            if message.sender == COMMAND_RECIPIENT:
-                merge_record(store, record)
-            elif message.is_to_command:
+            if is_alert or message.is_to_command:
                 merge_record(store, record, message.sender)
-        elif message.is_shared and message.recipient != COMMAND_RECIPIENT:
+            elif message.sender == COMMAND_RECIPIENT:
+                merge_record(store, record)
+        elif is_alert or (message.is_shared and message.recipient != COMMAND_RECIPIENT):
             is_recipient = record[:2] == (RecordKind.MEMBER, OWN_KEY)
             merge_record(store, record._replace(key=message.recipient) if is_recipient else record)
             if message.signature:

@@ -10,6 +10,7 @@ from typing import NamedTuple
 AUTHOR_PREFIX_BYTES = 4
 INCARNATION_BYTES = 2
 WRITER_BYTES = AUTHOR_PREFIX_BYTES + INCARNATION_BYTES
+SHARED_WRITER = bytes(WRITER_BYTES)  # Of values whose sequence follows from their content.
 
 Data = str | bytes | int | None
 

@@ -71,6 +71,7 @@ const NOTICE_LABELS = {
   sos_ack: "SOS acknowledgement",
   sos_cancel: "SOS cancellation",
   sos_close: "SOS closed",
+  sos_open: "SOS open again",
   marker_removal: "Marker removed",
 };
 

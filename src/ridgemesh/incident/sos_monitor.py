@@ -1,0 +1,134 @@
+"""The changes to an SOS that no person requests: its reopening, and the repair of copies that lack its end.
+
+Clocks and contacts only trigger a write to the record. They never enter the state that a node shows.
+"""
+
+import math
+from collections.abc import Callable
+from contextlib import suppress
+from hashlib import sha256
+
+from ridgemesh.core.errors import InputError, NotFoundError, StorageError
+from ridgemesh.incident.sos import SOS_EXPIRY_S, SosAlert, SosService
+from ridgemesh.messaging.messenger import Messenger
+from ridgemesh.messaging.model import COMMAND_RECIPIENT, InboxMessage, Notice, NoticeKind, get_notice
+from ridgemesh.messaging.store.conversations import get_steady_time_s
+from ridgemesh.messaging.store.notices import list_received_copies, list_sent_copies
+from ridgemesh.messaging.store.sos import (
+    list_relayable_cancellation_ids,
+    list_unproven_answer_ids,
+    take_lapsed_closures,
+)
+from ridgemesh.messaging.versioned.alert_notices import AlertAnswer, get_notice_answer
+
+_POLL_INTERVAL_S = 3.0  # It also renews the leases.
+_LEASE_ID_BYTES = 8
+_TRANSIT_TIME_S_MAX = 600.0  # A repetition can cross the end of its SOS for this long.
+_RELAY_DELAY_S = 90.0  # The sender's own copies of its cancellation go first.
+
+
+class SosMonitor:
+    """`acquire_lease(lease_id, now_s)` selects the one coordinator that sends each change."""
+
+    def __init__(
+        self, messenger: Messenger, acquire_lease: Callable[[bytes, float], bool] | None, now_s: float
+    ) -> None:
+        self._context = messenger.context
+        self._store = messenger.store
+        self._service = SosService(messenger)
+        self._acquire_lease = acquire_lease or (lambda lease_id, now_s: True)
+        self._repeated_ids: dict[bytes, float] = {}  # Ended alerts that were repeated, with the timeout.
+        self._is_waiting = False  # The last poll has left a task to its delay or to a lease.
+        self._idle_revision: object = None  # Of the database and the roster, if that poll has left none.
+        self.timer_s = (
+            now_s if self._context.incident_log or list_unproven_answer_ids(self._store) else math.inf
+        )
+        with suppress(StorageError), take_lapsed_closures(self._store) as closures:
+            for notice in map(get_notice, closures):
+                self._service.reopen_alert(notice.notice_id, get_notice_answer(notice), COMMAND_RECIPIENT)
+
+    def handle_submission(self, notice: Notice, now_s: float) -> None:
+        if notice.kind is NoticeKind.SOS_ACK:
+            self.timer_s = min(self.timer_s, now_s + _POLL_INTERVAL_S)
+
+    def handle_repetition(self, notice_id: bytes, now_s: float) -> None:
+        """Reopen the SOS, which its sender has just repeated, if each received closure has expired.
+
+        Only their authors see them fail, but a sender that has a closure repeats nothing.
+        """
+        _, state = self._service.read_state(notice_id)
+        closures = list_received_copies(self._store, NoticeKind.SOS_CLOSE, notice_id)
+        closures = [closure for closure in closures if get_notice_answer(get_notice(closure)) == state.answer]
+        if state.is_end_confirmed:
+            self._repeated_ids[notice_id] = now_s + 10 * _POLL_INTERVAL_S
+        elif closures and all(map(self._has_expired, closures)):
+            self._service.reopen_alert(notice_id, state.answer, COMMAND_RECIPIENT)
+
+    def handle_timer(self, now_s: float) -> None:
+        if now_s < self.timer_s:
+            return
+        context, self.timer_s = self._context, now_s + _POLL_INTERVAL_S
+        revision = self._store.count_changes(), context.roster and context.roster.number
+        if revision == self._idle_revision and not self._repeated_ids:
+            return
+        with suppress(StorageError):
+            self._is_waiting = False
+            notice_ids = list_unproven_answer_ids(self._store)
+            tasks = [(notice_id, self._reopen_alert) for notice_id in notice_ids]
+            if context.incident_log:
+                oldest_s = context.clock.get_steady_s() - SOS_EXPIRY_S
+                relayable_ids = list_relayable_cancellation_ids(self._store, oldest_s)
+                tasks += [(notice_id, self._relay_cancellation) for notice_id in relayable_ids]
+                tasks += [(notice_id, self._repeat_end) for notice_id in self._repeated_ids]
+            elif not notice_ids:
+                self.timer_s = math.inf
+            for notice_id, run_task in tasks:
+                with suppress(InputError, NotFoundError):  # This device is revoked, or lacks the SOS.
+                    run_task(notice_id, now_s)
+            self._idle_revision = None if self._is_waiting else revision
+        self._repeated_ids = {key: end_s for key, end_s in self._repeated_ids.items() if end_s > now_s}
+
+    def _has_expired(self, closure: InboxMessage) -> bool:
+        age_s = self._context.clock.estimate_age_s(closure.received_at_s, closure.clock_offset_s)
+        is_expired = max(age_s, self._context.get_utc_s() - closure.created_at_s) > SOS_EXPIRY_S
+        return is_expired and age_s > _TRANSIT_TIME_S_MAX
+
+    def _reopen_alert(self, notice_id: bytes, now_s: float) -> None:
+        """Each coordinator shows the reopening at once, and one of them tells the rest."""
+        state = self._service.reopen_lapsed_alert(notice_id)
+        is_reopened = state.answer == AlertAnswer(state.answer.round_number or 1)
+        if self._context.incident_log and is_reopened and not state.is_end_confirmed:
+            copies = self._service.list_notices(NoticeKind.SOS_OPEN, notice_id)
+            if all(get_notice_answer(get_notice(copy)) != state.answer for copy in copies):
+                alert = self._service.get_alert(notice_id)
+                if self._is_responsible(alert, now_s):
+                    self._service.send_update(alert, NoticeKind.SOS_OPEN, now_s)
+
+    def _relay_cancellation(self, notice_id: bytes, now_s: float) -> None:
+        _, state = self._service.read_state(notice_id)
+        if state.needs_cancellation_relay and (alert := self._service.get_alert(notice_id)).message.is_shared:
+            self._is_waiting = True
+            if self._get_end_age_s(alert) > _RELAY_DELAY_S and self._is_responsible(alert, now_s):
+                self._service.send_update(alert, NoticeKind.SOS_CANCEL, now_s)
+
+    def _repeat_end(self, notice_id: bytes, now_s: float) -> None:
+        """A sender that repeats an SOS long after it has ended it was restored from a backup."""
+        alert = self._service.get_alert(notice_id)
+        kind = NoticeKind.SOS_CANCEL if alert.cancellation else NoticeKind.SOS_CLOSE
+        copies = [c for c in list_sent_copies(self._store, kind, notice_id) if c.recipient == alert.sender]
+        steady_s = self._context.clock.get_steady_s()
+        ages_s = [steady_s - ((c.proven_at_s or c.expires_at_s) - c.clock_offset_s) for c in copies]
+        is_due = min([self._get_end_age_s(alert), *ages_s]) > _TRANSIT_TIME_S_MAX
+        if is_due and self._is_responsible(alert, now_s):
+            self._service.send_answer(alert, kind, now_s)
+
+    def _get_end_age_s(self, alert: SosAlert) -> float:
+        return self._context.clock.get_steady_s() - get_steady_time_s(alert.end) if alert.end else 0
+
+    def _is_responsible(self, alert: SosAlert, now_s: float) -> bool:
+        """Every coordinator has an SOS to `command`, but only its recipients have another."""
+        if not isinstance(alert.message, InboxMessage):
+            return False
+        self._is_waiting |= alert.message.is_to_command
+        lease_id = sha256(get_notice(alert.message).notice_id).digest()[:_LEASE_ID_BYTES]
+        return not alert.message.is_to_command or self._acquire_lease(lease_id, now_s)
