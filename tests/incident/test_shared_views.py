@@ -5,7 +5,13 @@ from random import Random
 from unittest.mock import patch
 
 import pytest
-from support.command import create_command_district, exchange_logs, list_team_states, submit_message
+from support.command import (
+    create_command_district,
+    exchange_logs,
+    list_log_bodies,
+    list_team_states,
+    submit_message,
+)
 from support.messaging import MemberNetwork
 from support.simulation import call_node
 
@@ -21,6 +27,7 @@ from ridgemesh.incident.assignments import (
 )
 from ridgemesh.incident.callouts import answer_callout, list_answers
 from ridgemesh.incident.groups import GroupService
+from ridgemesh.incident.incidents import close_incident, open_incident, resolve_incident
 from ridgemesh.incident.markers import list_markers, remove_marker
 from ridgemesh.incident.replica import Replica
 from ridgemesh.incident.sos import SosService
@@ -41,7 +48,7 @@ from ridgemesh.messaging.model import (
 from ridgemesh.messaging.notices import resend_message
 from ridgemesh.messaging.store.database import open_database
 from ridgemesh.messaging.store.groups import list_received_group_messages
-from ridgemesh.messaging.store.incidents import Incident
+from ridgemesh.messaging.store.incidents import Incident, list_incidents
 from ridgemesh.messaging.store.log_rows import find_logged_reception
 from ridgemesh.messaging.store.timeline import generate_timeline_rows
 
@@ -517,3 +524,36 @@ def test_member_that_is_left_out_of_its_roster_team_has_the_same_team_everywhere
     network.advance_time(30)
     base_team, own_team = (list_assigned_members(node.messenger.context)[2].team for node in (base, omitted))
     assert own_team == base_team
+
+
+def test_incident_that_two_shifts_both_open_is_one_and_closes_once(rig):
+    first = open_incident(rig.day.messenger, "Lost hiker")
+    rig.advance_time(60)
+    second = open_incident(rig.night.messenger, "lost  hiker")
+    exchange_logs(rig.day, rig.night)
+    (merged,) = list_incidents(rig.night.store)
+    assert merged[:7] == first[:7] and resolve_incident(rig.day.store, second.incident_id.hex()) == merged
+    rig.advance_time(60)
+    closed = close_incident(rig.night.messenger, merged)
+    exchange_logs(rig.day, rig.night)
+    assert list_incidents(rig.day.store) == [closed] and closed.closed_at_s == rig.get_utc_s()
+    later = open_incident(rig.day.messenger, "Lost hiker")
+    assert list_incidents(rig.day.store) == [later, closed]
+
+
+def test_closure_of_an_incident_needs_no_entry_of_its_opening(rig):
+    closed = close_incident(rig.day.messenger, open_incident(rig.day.messenger, "Lost hiker"))
+    rig.night.messenger.log.merge_entries(list_log_bodies(rig.day.store)[-1:], rig.get_utc_s(), 0)
+    assert list_incidents(rig.night.store) == [closed]
+
+
+def test_removal_of_a_resent_marker_is_one_event_that_names_it(rig):
+    rig.alpha.is_online = False
+    rig.day.send_message(rig.alpha, HAZARD, expiry_s=10)
+    rig.advance_time(20)
+    rig.alpha.is_online = True
+    exchange_logs(rig.day, rig.night)
+    resend_message(rig.night.messenger, rig.night.store.list_outbox()[0], rig.now_s)
+    remove_marker(rig.night.messenger, list_marker_ids(rig.night)[0], rig.now_s)
+    removals = [row.text for row in list_timeline_rows(rig.night) if row.kind == "marker_removal"]
+    assert removals == ["hazard at 46.50000, 7.50000 Cornice"]

@@ -3,11 +3,15 @@
 import math
 
 from ridgemesh.core.errors import InputError, NotFoundError
-from ridgemesh.incident.log_entries import IncidentEntry
+from ridgemesh.incident.log_entries import RecordsEntry
 from ridgemesh.incident.messenger import IncidentMessenger
 from ridgemesh.messaging.context import MessagingContext
-from ridgemesh.messaging.store.incidents import Incident, list_incidents
+from ridgemesh.messaging.store.incidents import Incident, create_incident_record, encode_event, list_incidents
 from ridgemesh.messaging.store.messages import MessageStore
+from ridgemesh.messaging.store.versioned import read_record
+from ridgemesh.messaging.versioned.codec import encode_records
+from ridgemesh.messaging.versioned.core import VersionedRecord
+from ridgemesh.messaging.versioned.kinds import IncidentField, RecordKind
 
 NAME_LENGTH_MAX = 80
 
@@ -22,7 +26,7 @@ def resolve_incident(store: MessageStore, name: str | None) -> Incident:
         matches = [incident for incident in incidents if incident.closed_at_s is None] or incidents[:1]
     else:
         key = _normalize_name(name).casefold()
-        matches = [item for item in incidents if key in (item.incident_id.hex(), item.name.casefold())]
+        matches = [i for i in incidents if key in (*map(bytes.hex, i.record_keys), i.name.casefold())]
     if not matches:
         raise NotFoundError(
             f"no incident has the id or name {name!r:.90}" if name else "there is no incident"
@@ -42,8 +46,10 @@ def open_incident(messenger: IncidentMessenger, name: str, opened_at_s: float | 
         if incident.closed_at_s is None and incident.name.casefold() == name.casefold():
             return incident
     time_s = _select_time_s(context, opened_at_s, 0, "1970")
-    entry = IncidentEntry(context.random.randbytes(_ID_BYTES), name, time_s, context.identity.address)
-    return _save_entry(messenger, entry)
+    incident = Incident(
+        context.random.randbytes(_ID_BYTES), name, time_s, context.identity.address, None, None, None
+    )
+    return _log_records(messenger, [create_incident_record(incident)])
 
 
 def close_incident(
@@ -54,7 +60,14 @@ def close_incident(
         return incident
     context = messenger.context
     time_s = _select_time_s(context, closed_at_s, incident.opened_at_s, "the incident's opening")
-    return _save_entry(messenger, IncidentEntry(*incident[:4], time_s, context.identity.address))
+    closure, writer = encode_event(time_s, context.identity.address), context.get_writer()
+    # The entry repeats the opening, so that it needs no earlier one.
+    records = [create_incident_record(incident)]
+    records += (read_record(context.store, RecordKind.INCIDENT, key) for key in incident.duplicate_ids)
+    sequence = max(0, int(context.get_utc_s()))
+    return _log_records(
+        messenger, [r.write(IncidentField.CLOSURE, closure, writer, sequence) for r in records]
+    )
 
 
 def _normalize_name(name: str) -> str:
@@ -68,9 +81,13 @@ def _select_time_s(context: MessagingContext, time_s: float | None, time_s_min: 
     return float(max(utc_s, time_s_min) if time_s is None else time_s)
 
 
-def _save_entry(messenger: IncidentMessenger, entry: IncidentEntry) -> Incident:
+def _log_records(messenger: IncidentMessenger, records: list[VersionedRecord]) -> Incident:
     if messenger.log is None:
         raise InputError("only a coordinator can open or close an incident")
+    shared = [
+        r._replace(fields={f: v for f, v in r.fields.items() if f != IncidentField.ARCHIVAL}) for r in records
+    ]
+    entry = RecordsEntry(encode_records(shared))
     messenger.log.merge_entries([entry.encode()], math.inf, 0)
     messenger.log.unreplicated_keys.append(entry.compute_key())
-    return resolve_incident(messenger.store, entry.incident_id.hex())
+    return resolve_incident(messenger.store, records[0].key.hex())

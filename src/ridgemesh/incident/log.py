@@ -23,6 +23,7 @@ from ridgemesh.incident.log_entries import (
     OrderEntry,
     OutcomeEntry,
     ReceptionEntry,
+    RecordsEntry,
     compute_message_key,
     list_outcome_keys,
     parse_entry,
@@ -48,12 +49,14 @@ from ridgemesh.messaging.store.inbox_order import (
     raise_order_keys,
     save_inbox_message,
 )
-from ridgemesh.messaging.store.incidents import Incident, save_incident
+from ridgemesh.messaging.store.incidents import Incident, create_incident_record
 from ridgemesh.messaging.store.log_rows import EMPTY_DIGEST, EMPTY_PREFIX, LogPosition, LogRow
 from ridgemesh.messaging.store.logged_contacts import LoggedContact, save_logged_contact
 from ridgemesh.messaging.store.messages import ConstraintError, EncodedMessage, MessageStore
 from ridgemesh.messaging.store.notices import list_sent_copies
 from ridgemesh.messaging.store.sos import record_answer_failures
+from ridgemesh.messaging.store.versioned import merge_record
+from ridgemesh.messaging.versioned.codec import parse_records
 
 ALARM_AGE_S_MAX = 72 * 3600  # An older emergency message is history, and is only unread.
 
@@ -300,7 +303,10 @@ class IncidentLog:
                 else:
                     self._apply_reception(entry)
             case IncidentEntry():
-                save_incident(self._store, Incident(*entry, archived_at_s=None))
+                merge_record(self._store, create_incident_record(Incident(*entry, archived_at_s=None)))
+            case RecordsEntry():
+                for record in parse_records(entry.data):
+                    merge_record(self._store, record)
             case OpaqueEntry():
                 raise MalformedPacketError(f"log entry of {len(entry.body)} bytes has an unknown layout")
         return []

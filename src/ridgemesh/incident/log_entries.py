@@ -12,7 +12,7 @@ from ridgemesh.messaging.delivery.records import ORDER_KEY_COUNT
 from ridgemesh.messaging.model import COMMAND_RECIPIENT
 
 _MESSAGE_TYPE, _OUTCOME_TYPE, _CONTACT_TYPE, _INCIDENT_TYPE, _ARCHIVED_TYPE, _ORDER_TYPE = range(6)
-_RECEPTION_TYPE = 6
+_RECEPTION_TYPE, _RECORDS_TYPE = 6, 7
 # The entries of any other type are state, which every checkpoint includes.
 HISTORY_TYPES = bytes(
     [_MESSAGE_TYPE, _OUTCOME_TYPE, _CONTACT_TYPE, _ARCHIVED_TYPE, _ORDER_TYPE, _RECEPTION_TYPE]
@@ -69,7 +69,7 @@ class ContactEntry(NamedTuple):
 
 
 class IncidentEntry(NamedTuple):
-    """The opening of an incident or, with `closed_by`, its closure. Each is complete without the other."""
+    """Up to schema 7, the opening of an incident or, with `closed_by`, its closure."""
 
     incident_id: bytes
     name: str
@@ -83,6 +83,18 @@ class IncidentEntry(NamedTuple):
 
     def encode(self) -> bytes:
         return pack_value([_INCIDENT_TYPE, *self])
+
+
+class RecordsEntry(NamedTuple):
+    """Versioned records that no message carries, as `encode_records` returns them."""
+
+    data: bytes
+
+    def compute_key(self) -> bytes:
+        return sha256(self.encode()).digest()[:_KEY_BYTES]
+
+    def encode(self) -> bytes:
+        return pack_value([_RECORDS_TYPE, self.data])
 
 
 class ArchivedEntry(NamedTuple):
@@ -137,7 +149,14 @@ class OpaqueEntry(NamedTuple):
 
 
 LogEntry = (
-    MessageEntry | OutcomeEntry | ContactEntry | IncidentEntry | ArchivedEntry | OrderEntry | ReceptionEntry
+    MessageEntry
+    | OutcomeEntry
+    | ContactEntry
+    | IncidentEntry
+    | ArchivedEntry
+    | OrderEntry
+    | ReceptionEntry
+    | RecordsEntry
 )
 
 
@@ -178,6 +197,8 @@ def parse_entry(data: bytes) -> LogEntry:
         case [code, bytes(key)]:
             if code == _ARCHIVED_TYPE and len(key) == _KEY_BYTES:
                 return ArchivedEntry(key)
+            if code == _RECORDS_TYPE:
+                return RecordsEntry(key)
     raise MalformedPacketError(f"log entry of {len(data)} bytes has an unknown layout")
 
 

@@ -21,12 +21,18 @@ from ridgemesh.messaging.model import (
     NoticeKind,
     OutboxMessage,
 )
-from ridgemesh.messaging.store.markers import list_marker_messages, read_removed_marker_ids
+from ridgemesh.messaging.store.markers import (
+    list_marker_messages,
+    read_recent_removal_ids,
+    read_removed_marker_ids,
+)
 from ridgemesh.messaging.store.messages import MessageStore
 from ridgemesh.messaging.store.notices import list_received_copies, list_sent_copies
 
 MARKER_LIFETIME_S = 72 * 3600  # On maps and in live feeds.
 REMOVAL_EXPIRY_S = 12 * 3600
+
+_NOTE_LENGTH_MAX = 30  # Of the note in a removal, which names its marker.
 
 
 class StoredMarker(NamedTuple):
@@ -97,7 +103,7 @@ def list_markers(
 
 def list_removed_marker_ids(store: MessageStore, own_address: bytes, after_steady_s: float) -> set[bytes]:
     """Return every id of each marker that was removed after `after_steady_s`."""
-    removed_ids = read_removed_marker_ids(store, after_steady_s)
+    removed_ids = read_recent_removal_ids(store, after_steady_s)
     for copies in _group_copies(store, own_address, 0) if removed_ids else ():
         if removed_ids & (marker_ids := {copy.marker_id for copy in copies}):
             removed_ids |= marker_ids
@@ -152,9 +158,9 @@ def _send_removals(
     conversations: Collection[tuple[bytes, bool]],
     now_s: float,
 ) -> OutboxMessage:
-    notices = dict.fromkeys(
-        Notice(NoticeKind.MARKER_REMOVAL, c.marker_id, c.marker.kind.value) for c in copies
-    )
+    marker = copies[0].marker
+    text = f"{marker.kind} at {marker.location.format_text()} {marker.text[:_NOTE_LENGTH_MAX]}".rstrip()
+    notices = dict.fromkeys(Notice(NoticeKind.MARKER_REMOVAL, copy.marker_id, text) for copy in copies)
     with messenger.fanout.open_transaction():
         removals = [
             messenger.send_notice([peer], notice, now_s, REMOVAL_EXPIRY_S, False, is_shared=is_shared)[0]

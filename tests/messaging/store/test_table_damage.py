@@ -15,7 +15,7 @@ from ridgemesh.messaging.store import contacts, conversations
 from ridgemesh.messaging.store.database import open_database
 from ridgemesh.messaging.store.fanouts import StoredFanout, add_fanout, list_fanouts
 from ridgemesh.messaging.store.groups import list_sent_messages
-from ridgemesh.messaging.store.incidents import Incident, list_incidents, save_incident
+from ridgemesh.messaging.store.incidents import Incident, create_incident_record, list_incidents
 from ridgemesh.messaging.store.logged_contacts import LoggedContact, list_logged_contacts, save_logged_contact
 from ridgemesh.messaging.store.messages import (
     LOST_MESSAGE_COUNTER,
@@ -35,7 +35,6 @@ MEMBER, OUTSIDER = b"m" * 16, b"o" * 16
 TIME_S = 1_800_000_000.25
 TABLES = [
     "urgent_messages",
-    "incidents",
     "contacts",
     "conversations",
     "counters",
@@ -63,7 +62,12 @@ def database():
         encoded = EncodedMessage(b"g" * 32, Notice(NoticeKind.GROUP, b"group1", "Muster"), TIME_S, False, b"")
         store.add_outbox_message(encoded, MEMBER, TIME_S + 600, False, None)
         add_fanout(store, b"group1", StoredFanout(b"record", [b"r" * 16], TIME_S, 600, 0))
-        save_incident(store, Incident(b"incident", "North gully", TIME_S, MEMBER, TIME_S + 9, MEMBER, None))
+        merge_record(
+            store,
+            create_incident_record(
+                Incident(b"incident", "North gully", TIME_S, MEMBER, TIME_S + 9, MEMBER, None)
+            ),
+        )
         save_logged_contact(store, LoggedContact(b"l" * 16, TIME_S, TIME_S, 0))
         store.record_contact(MEMBER, TIME_S + 8, 0)
         store.save_peer(Peer(OUTSIDER, b"k" * 64, None, 5, TIME_S, 1, "Sheriff", 8))

@@ -11,6 +11,7 @@ from pathlib import Path
 
 from ridgemesh.core.errors import InputError, StorageError
 from ridgemesh.messaging.store.checksums import register_checksum_functions
+from ridgemesh.messaging.store.incidents import convert_incident_rows
 from ridgemesh.messaging.store.messages import MessageStore
 from ridgemesh.messaging.store.schema import MIGRATIONS
 
@@ -175,4 +176,6 @@ def upgrade_schema(database: sqlite3.Connection, schema_version: int = SCHEMA_VE
         with database:
             database.executescript(f"BEGIN IMMEDIATE; {script} PRAGMA user_version={schema_version};")
             if schema_version == SCHEMA_VERSION:
-                MessageStore(database).merge_saved_records()
+                store = MessageStore(database)
+                store.merge_saved_records()
+                convert_incident_rows(store)

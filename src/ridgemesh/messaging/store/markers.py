@@ -4,6 +4,8 @@ import math
 
 from ridgemesh.messaging.model import InboxMessage, MarkerKind, NoticeKind, OutboxMessage
 from ridgemesh.messaging.store.messages import MessageStore
+from ridgemesh.messaging.store.versioned import read_records
+from ridgemesh.messaging.versioned.kinds import MarkerField, RecordKind
 
 _MARKER_ROWS = f"WHERE notice_kind IN ({', '.join(repr(kind.value) for kind in MarkerKind)})"
 
@@ -19,7 +21,15 @@ def list_marker_messages(
     ]
 
 
-def read_removed_marker_ids(store: MessageStore, after_steady_s: float = -math.inf) -> set[bytes]:
+def read_removed_marker_ids(store: MessageStore) -> set[bytes]:
+    return {
+        key
+        for key, record in read_records(store, RecordKind.MARKER).items()
+        if MarkerField.REMOVAL in record.fields
+    }
+
+
+def read_recent_removal_ids(store: MessageStore, after_steady_s: float) -> set[bytes]:
     query = " UNION ".join(
         f"SELECT notice_id FROM {table} WHERE notice_kind = ?1 AND {column} - clock_offset_s > ?2"
         for table, column in (("inbox", "received_at_s"), ("outbox", "created_at_s"))

@@ -71,7 +71,7 @@ _COPIED_COLUMNS = (
 )
 _STATEMENT = struct.Struct(f"{BLS_PUBLIC_KEY_BYTES}s{len(get_share_signed_bytes(bytes(SHARE_ID_BYTES)))}s")
 _Message = TypeVar("_Message", InboxMessage, OutboxMessage)
-_RECORD_CARRIERS = "('payload', 'team', 'sos_ack', 'sos_cancel', 'sos_close', 'sos_open')"
+_RECORD_CARRIERS = "('payload', 'team', 'sos_ack', 'sos_cancel', 'sos_close', 'sos_open', 'marker_removal')"
 _WRITTEN_ORDER = ("list_row_id", "order_key", "row_id")
 _get_checked_values = itemgetter(*CHECKED_COLUMNS.split(", "))
 _EMPTY_CONTENT = dict.fromkeys(CHECKED_COLUMNS.split(", "))

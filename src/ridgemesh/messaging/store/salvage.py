@@ -23,6 +23,7 @@ from ridgemesh.messaging.store.damage import (
 )
 from ridgemesh.messaging.store.database import upgrade_schema
 from ridgemesh.messaging.store.inbox_order import WrittenOrder, find_other_copy
+from ridgemesh.messaging.store.incidents import convert_incident_rows
 from ridgemesh.messaging.store.log_rows import REPLAY_COUNTER
 from ridgemesh.messaging.store.mesh_offsets import (
     merge_mesh_offsets,
@@ -165,6 +166,7 @@ class Salvager:
                 self._record_lost_messages(source, self._saved_at_s - steady_s)
             self._merge_read_marks(sources)
             store.merge_saved_records()
+            convert_incident_rows(store)
             store.execute_statement(ASSIGN_LAST_FIX_KEY)
             for statement in *_SUMMARIZE_TIMES, *MERGE_SOS_COPIES:
                 store.execute_statement(statement)

@@ -21,13 +21,12 @@ _FILTER = (
     " AND notice_kind IS NOT 'payload'"
 )
 # The rows of one event: a notice's copies and resends, by any coordinator. Each answer is its own event.
-# A change of a team's members is one event, although it has several notices.
+# A change of a team's members or a marker's removal is one event, although it has several notices.
 _EVENT = """
     notice_kind, text, team, members, arrival_delay_s,
-    CASE WHEN notice_kind = 'team' AND team != '' THEN change_at_s
+    CASE WHEN notice_kind = 'team' AND team != '' OR notice_kind = 'marker_removal' THEN change_at_s
         ELSE coalesce(notice_id, iif(recipient = :command, order_key, NULL), message_id) END,
-    iif(notice_kind IN ('answer', 'sos_ack', 'sos_close', 'sos_open', 'marker_removal'),
-        coalesce(order_key, author), 0)
+    iif(notice_kind IN ('answer', 'sos_ack', 'sos_close', 'sos_open'), coalesce(order_key, author), 0)
 """
 # A notice has a row for each recipient, and one of them may be this node.
 _QUERY = f"""
@@ -53,7 +52,8 @@ _QUERY = f"""
             AS first_author
         FROM (
             SELECT *, min(coalesce(written_at_s, created_at_s)) OVER (
-                PARTITION BY team, members ORDER BY coalesce(written_at_s, created_at_s) RANGE 1 PRECEDING
+                PARTITION BY notice_kind, team, members
+                ORDER BY coalesce(written_at_s, created_at_s) RANGE 1 PRECEDING
             ) AS change_at_s
             FROM outbox WHERE created_at_s BETWEEN :start AND :end AND {_FILTER}
             AND NOT (recipient = :command AND notice_kind IS NULL AND EXISTS (

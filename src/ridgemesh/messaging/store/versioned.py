@@ -82,7 +82,9 @@ def merge_message(store: SqlStore, message: InboxMessage | OutboxMessage) -> Non
     """Merge the records in `message`. Call it in the transaction that saves the message or its proof."""
     for record in list_records(message.content):
         is_alert = record.kind == RecordKind.ALERT
-        if isinstance(message, InboxMessage):
+        if record.kind == RecordKind.MARKER:  # Only a party that has a marker knows its id.
+            merge_record(store, record)
+        elif isinstance(message, InboxMessage):
             if is_alert or message.is_to_command:
                 merge_record(store, record, message.sender)
             elif message.sender == COMMAND_RECIPIENT:

@@ -83,6 +83,11 @@ class VersionedRecord(NamedTuple):
         return self._replace(fields={**self.fields, field: (value,)})
 
 
+def create_constant(data: Data = None) -> tuple[Value, ...]:
+    """Return the values of a field that any node may set to the same `data` without a writer of its own."""
+    return (Value(((SHARED_WRITER, 0),), data),)
+
+
 def merge_values(values: Iterable[Value]) -> tuple[Value, ...]:
     """Return the `values` that none supersedes, by descending sequence. Any tie is broken by content."""
     ranked = sorted(set(values), key=lambda v: (v.sequence, v.version, ascii(v.data)), reverse=True)

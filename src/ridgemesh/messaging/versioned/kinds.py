@@ -10,6 +10,8 @@ class RecordKind(IntEnum):
     MEMBER = 1  # By address.
     TEAM = 2  # By name, in UTF-8.
     ALERT = 3  # By the notice id of an SOS.
+    INCIDENT = 4  # By a random id.
+    MARKER = 5  # By its id. Its content never changes, and stays in its message.
 
 
 class MemberField(IntEnum):
@@ -29,3 +31,14 @@ class AlertField(IntEnum):
     CLOSURE = 1  # The holder has had a closure, in any round.
     CANCELLATION = 2
     IS_NEARBY_ALERTED = 3
+
+
+class IncidentField(IntEnum):
+    NAME = 0
+    OPENING = 1  # Its Unix time as a big-endian double, and the coordinator's address.
+    CLOSURE = 2  # The same.
+    ARCHIVAL = 3  # Only the time. It is this node's, and is never sent.
+
+
+class MarkerField(IntEnum):
+    REMOVAL = 0  # It only has to be present.

@@ -4,8 +4,8 @@ from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.messaging.model import Content, Notice, NoticeKind, PayloadType, TypedPayload
 from ridgemesh.messaging.versioned.alert_notices import UPDATE_KINDS, convert_alert_notice, describe_alert
 from ridgemesh.messaging.versioned.codec import parse_records
-from ridgemesh.messaging.versioned.core import VersionedRecord
-from ridgemesh.messaging.versioned.kinds import RecordKind
+from ridgemesh.messaging.versioned.core import VersionedRecord, create_constant
+from ridgemesh.messaging.versioned.kinds import MarkerField, RecordKind
 from ridgemesh.messaging.versioned.team_notices import convert_unversioned_notice, describe_team
 
 
@@ -29,6 +29,12 @@ def list_records(content: Content) -> tuple[VersionedRecord, ...]:
                 parse_records(content.records) if content.records else convert_unversioned_notice(content)
             )
             return tuple(record for record in records if record.kind != RecordKind.ALERT)
+        case Notice(kind=NoticeKind.MARKER_REMOVAL):
+            return (
+                VersionedRecord(
+                    RecordKind.MARKER, content.notice_id, {MarkerField.REMOVAL: create_constant()}
+                ),
+            )
         case Notice() if content.kind in UPDATE_KINDS:
             return (convert_alert_notice(content),)
     return ()
