@@ -12,7 +12,14 @@ import click
 
 from ridgemesh.cli.export_files import create_output_options, parse_time, select_format, write_parts
 from ridgemesh.cli.node_options import json_option, node_option
-from ridgemesh.cli.output import escape_text, format_time, print_json, print_record, print_records
+from ridgemesh.cli.output import (
+    escape_text,
+    format_peer,
+    format_time,
+    print_json,
+    print_record,
+    print_records,
+)
 from ridgemesh.core.errors import InputError
 from ridgemesh.crypto.roster import Role
 from ridgemesh.daemon.api.timeline import format_incident
@@ -93,11 +100,18 @@ def open_incident(words: tuple[str, ...], directory: Path, time_text: str | None
 @_time_option
 @json_option
 def close_incident(name: str | None, directory: Path, time_text: str | None, as_json: bool) -> None:
-    """Close an incident at every coordinator. An open SOS stays open."""
+    """Close an incident at every coordinator. It warns of each SOS that stays open, and of overdue teams."""
     time_s = None if time_text is None else parse_time("--at", time_text)
     with _open_timeline(_load_coordinator(directory), name) as timeline:
         incident_id = timeline.incident.incident_id.hex()
-    print_record(NodeClient(directory).close_incident(incident_id, time_s), _format_incident, as_json)
+    client = NodeClient(directory)
+    print_record(client.close_incident(incident_id, time_s), _format_incident, as_json)
+    for alert in client.list_sos_alerts():
+        if alert["state"] in ("open", "acknowledged"):
+            click.echo(f"Warning: the SOS of {format_peer(alert)} is still {alert['state']}.", err=True)
+    for team in client.list_teams():
+        if team["state"] == "overdue":
+            click.echo(f"Warning: {escape_text(team['name'])} is overdue.", err=True)
 
 
 @command.command("list")
