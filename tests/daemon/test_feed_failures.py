@@ -19,7 +19,7 @@ from support.messaging import MemberNetwork
 from support.simulation import call_node
 
 from ridgemesh.crypto.roster import Role
-from ridgemesh.daemon.feeds.caltopo_feed import CALTOPO_FIX_AGE_MAX_S, CalTopoFeed
+from ridgemesh.daemon.feeds.caltopo_feed import CalTopoFeed
 from ridgemesh.daemon.feeds.cot_feed import CotFeed
 from ridgemesh.daemon.feeds.sources import FeedArbiter
 from ridgemesh.incident.markers import list_markers, remove_marker
@@ -93,22 +93,6 @@ def test_tak_is_told_that_a_marker_was_removed():
     events = list_events(base.messenger, FeedArbiter())
     expected = [("t-x-d-d", f"ridgemesh-marker-{marker.marker_id.hex()}")]
     assert [(event.get("type"), event.find("detail/link").get("uid")) for event in events] == expected
-
-
-def test_older_shared_position_is_not_repeated_after_a_peers_private_one(monkeypatch):
-    simulation = create_command_district()
-    (base, spare), handheld = simulation.coordinators, simulation.handhelds[0]
-    monkeypatch.setattr(time, "time", base.host.get_utc_s)
-    for recipient, lat in (COMMAND_RECIPIENT, 46.5), (spare.address, 46.6):
-        submit_message(handheld, recipient, Location(lat, 7.8))
-        simulation.advance_time(20)
-    latitudes = []
-    for node in spare, base:
-        arbiter = FeedArbiter(node.node.replica, lambda node=node: node.host.now_s)
-        events = list_events(node.node.messenger, arbiter, node is base)
-        latitudes += [float(event.find("point").get("lat")) for event in events]
-        simulation.advance_time(1)
-    assert latitudes == [46.6]
 
 
 def create_arbiter(acquire_feed):
@@ -405,25 +389,18 @@ def list_reported_latitudes(feed, is_log_forwarded):
     return [float(parse_qs(request.args[0])["lat"][0]) for request in feed._send_request.mock_calls]
 
 
-@pytest.mark.parametrize("delay_s", [1, 152], ids=["at_once", "after_the_announcement_expires"])
-@pytest.mark.parametrize(("last_recipient", "expected_latitudes"), [("base", []), ("command", [46.6])])
-def test_caltopo_gets_no_older_fix_after_a_takeover(monkeypatch, delay_s, last_recipient, expected_latitudes):
+def test_standby_gives_caltopo_only_the_newest_fix_after_a_takeover(monkeypatch):
     simulation = create_command_district()
     (base, spare), handheld = simulation.coordinators, simulation.handhelds[0]
     monkeypatch.setattr(time, "time", base.host.get_utc_s)
     monkeypatch.setattr("ridgemesh.daemon.feeds.caltopo_feed.POLL_INTERVAL_S", 0)
-
-    active_feed, standby_feed, first_fix_s = create_feed(base), create_feed(spare), time.time()
-    recipients = {"base": base.address, "command": COMMAND_RECIPIENT}
-    for recipient, lat in (COMMAND_RECIPIENT, 46.5), (recipients[last_recipient], 46.6):
-        submit_message(handheld, recipient, Location(lat, 7.8))
+    active_feed, standby_feed = create_feed(base), create_feed(spare)
+    for lat in 46.5, 46.6:
+        submit_message(handheld, COMMAND_RECIPIENT, Location(lat, 7.8))
         simulation.advance_time(10)
         assert list_reported_latitudes(active_feed, True) == [lat]
-        simulation.advance_time(1)
         assert list_reported_latitudes(standby_feed, False) == []
-    simulation.advance_time(delay_s)
-    assert time.time() - first_fix_s < CALTOPO_FIX_AGE_MAX_S
-    assert list_reported_latitudes(standby_feed, True) == expected_latitudes
+    assert list_reported_latitudes(standby_feed, True) == [46.6]
 
 
 @pytest.mark.parametrize(
@@ -472,14 +449,8 @@ def test_tak_feed_with_a_wrong_clock_sends_a_current_position_or_gives_up_its_le
     assert max(stale_times_s, default=0) > network.get_utc_s() or not is_working
 
 
-@pytest.mark.parametrize(
-    "is_private",
-    [
-        False,
-        pytest.param(True, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="no lease")),
-    ],
-)
-def test_tak_alert_follows_a_report_to_the_standby_coordinator(monkeypatch, is_private):
+@pytest.mark.parametrize(("is_private", "expected_lat"), [(False, 46.6), (True, 46.5)])
+def test_tak_alert_is_at_the_newest_position_in_the_log(monkeypatch, is_private, expected_lat):
     simulation = create_command_district()
     (base, spare), handheld = simulation.coordinators, simulation.handhelds[0]
     monkeypatch.setattr(time, "time", base.host.get_utc_s)
@@ -493,7 +464,7 @@ def test_tak_alert_follows_a_report_to_the_standby_coordinator(monkeypatch, is_p
         events += list_events(node.node.messenger, arbiter, node is base)
         simulation.advance_time(1)
     alerts = (event for event in events if event.get("type") == "b-a-o-tbl")
-    assert {float(alert.find("point").get("lat")) for alert in alerts} == {46.6}
+    assert {float(alert.find("point").get("lat")) for alert in alerts} == {expected_lat}
 
 
 def mark_known_issue(*values, reason):
@@ -514,63 +485,43 @@ def list_tak_latitudes(node, is_log_forwarded):
     return [float(event.find("point").get("lat")) for event in events]
 
 
-@pytest.mark.parametrize(
-    ("server", "clock_error_s"),
-    [("caltopo", -120), ("tak", 0), mark_known_issue("tak", -120, reason="the times are of two clocks")],
-)
-def test_shared_fix_is_forwarded_after_an_older_private_one_at_a_peer(monkeypatch, server, clock_error_s):
+@pytest.mark.parametrize("server", ["caltopo", "tak"])
+@pytest.mark.parametrize("clock_error_s", [0, -120])
+@pytest.mark.parametrize("is_private_newer", [False, True])
+def test_only_the_lease_holder_forwards_and_only_the_log(
+    monkeypatch, server, clock_error_s, is_private_newer
+):
+    """No private fix reaches the map, so no takeover, restart or clock moves a member back from one."""
     simulation = create_command_district()
     (base, spare), handheld = simulation.coordinators, simulation.handhelds[0]
     base.host.utc_error_s += clock_error_s
     mock_caltopo_server(monkeypatch, spare.host.get_utc_s)
-    latitudes = []
-    for node, recipient, lat in (spare, spare.address, 46.5), (base, COMMAND_RECIPIENT, 46.6):
-        monkeypatch.setattr(time, "time", node.host.get_utc_s)
+    reports = [(base.address, 46.3), (spare.address, 46.4), (COMMAND_RECIPIENT, 46.6)]
+    for recipient, lat in reversed(reports) if is_private_newer else reports:
         submit_message(handheld, recipient, Location(lat, 7.8))
         simulation.advance_time(10)
+    simulation.stop_node(spare.name)
+    simulation.start_node(spare.name)
+    for node, has_lease in product((spare, base), (False, True)):
+        monkeypatch.setattr(time, "time", node.host.get_utc_s)
         if server == "tak":
-            latitudes += list_tak_latitudes(node, node is base)
+            latitudes = list_tak_latitudes(node, has_lease)
         else:
-            latitudes += list_reported_latitudes(create_feed(node), node is base)
-    assert latitudes == [46.5, 46.6]
+            latitudes = list_reported_latitudes(create_feed(node), has_lease)
+        assert latitudes == [46.6] * has_lease
+        assert create_feed(node).get_status()["private_sender_count"] == is_private_newer
 
 
-@pytest.mark.parametrize(
-    "is_peer_online", [True, mark_known_issue(False, reason="only the peer knows of the private fix")]
-)
-def test_standby_that_was_off_gives_caltopo_no_older_fix(monkeypatch, is_peer_online):
+def test_private_sos_is_forwarded_without_a_lease_and_follows_private_reports(monkeypatch):
     simulation = create_command_district()
-    (base, spare), handheld = simulation.coordinators, simulation.handhelds[0]
+    base, handheld = simulation.coordinators[0], simulation.handhelds[0]
     monkeypatch.setattr(time, "time", base.host.get_utc_s)
-    mock_caltopo_server(monkeypatch, time.time)
     submit_message(handheld, COMMAND_RECIPIENT, Location(46.5, 7.8))
+    call_node(handheld, SosService(handheld.node.messenger).send_alert, None, recipients=[base.address])
     simulation.advance_time(10)
-    simulation.stop_node(spare.name)
     submit_message(handheld, base.address, Location(46.6, 7.8))
-    simulation.advance_time(30)
-    latitudes = list_reported_latitudes(create_feed(base), True)
-    if not is_peer_online:
-        simulation.stop_node(base.name)
-    simulation.start_node(spare.name)
     simulation.advance_time(20)
-    assert latitudes + list_reported_latitudes(create_feed(spare), True) == [46.6]
-
-
-@pytest.mark.parametrize("delay_s", [20, mark_known_issue(0, reason="a private fix waits for no peer")])
-def test_restarted_feed_repeats_no_private_fix_that_a_peer_has_superseded(monkeypatch, delay_s):
-    simulation = create_command_district()
-    (base, spare), handheld = simulation.coordinators, simulation.handhelds[0]
-    monkeypatch.setattr(time, "time", base.host.get_utc_s)
-    mock_caltopo_server(monkeypatch, time.time)
-    latitudes = []
-    for node, lat in (spare, 46.5), (base, 46.6):
-        submit_message(handheld, node.address, Location(lat, 7.8))
-        simulation.advance_time(10)
-        latitudes += list_reported_latitudes(create_feed(node), node is base)
-    simulation.stop_node(spare.name)
-    simulation.start_node(spare.name)
-    simulation.advance_time(delay_s)  # The real feed starts with its node.
-    assert latitudes + list_reported_latitudes(create_feed(spare), False) == [46.5, 46.6]
+    assert list_tak_latitudes(base, False) == [46.6]
 
 
 def count_reports(feed, attempt_count=1):

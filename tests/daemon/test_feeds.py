@@ -63,7 +63,7 @@ def test_cot_over_tcp_carries_positions_an_sos_and_its_cancellation(
     _, base = start_node(provision_member(tmp_path / "base", "Base", hub_port, cot=url))
     _, sender = start_node(provision_member(tmp_path / "sender", "Air Desk", hub_port))
     fix_time_s = int(time.time()) - 300
-    sender.send_message({"to": "Base", "location": {"lat": 46.5, "lon": 7.25}, "fix_time_s": fix_time_s})
+    sender.send_message({"to": "command", "location": {"lat": 46.5, "lon": 7.25}, "fix_time_s": fix_time_s})
     wait_until(lambda: base.list_inbox() and base.get_status()["daemon"]["cot"]["error"])
     server.listen()
 
@@ -91,6 +91,7 @@ def test_cot_over_tcp_carries_positions_an_sos_and_its_cancellation(
     assert cancellation.find("detail/emergency").get("cancel") == "true"
 
 
+@pytest.mark.slow
 def test_cot_over_udp_omits_strangers_and_stale_fixes_but_not_an_sos_without_a_position(tmp_path, hub_port):
     with socket.socket(type=socket.SOCK_DGRAM) as server:
         server.bind(("127.0.0.1", 0))
@@ -102,15 +103,12 @@ def test_cot_over_udp_omits_strangers_and_stale_fixes_but_not_an_sos_without_a_p
             ("Air Desk", time.time() - 7200, Location(2, 2)),
             ("Team 1", time.time(), Notice(NoticeKind.SOS, bytes(6))),
         ]
-        add_inbox_messages(directory, messages)
+        add_inbox_messages(directory, messages, is_to_command=True)
         with start_command("run", directory):
             client = NodeClient(directory)
-            wait_until(
-                lambda: (
-                    client.is_running() and client.get_status()["daemon"]["cot"]["alerts_without_position"]
-                )
-            )
-            add_inbox_messages(directory, [("Team 1", time.time(), Location(3, 3))])
+            wait_until(lambda: client.is_running() and client.get_status()["daemon"]["cot"]["sent_count"])
+            assert client.get_status()["daemon"]["cot"]["alerts_without_position"] == 1
+            add_inbox_messages(directory, [("Team 1", time.time(), Location(3, 3))], is_to_command=True)
             events = [fromstring(server.recv(65_536)) for _ in range(3)]
     assert events[0].findtext("detail/remarks").startswith("SOS by Team 1. [NO POSITION")
     assert events[0].find("detail/__chat").get("chatroom") == "All Chat Rooms"
@@ -151,6 +149,7 @@ def test_sos_overtakes_the_unsent_positions_of_a_cot_refresh(monkeypatch):
     assert event_types == ["a-f-G-U-C", "b-a-o-tbl"]
 
 
+@pytest.mark.slow
 def test_caltopo_gets_only_fresh_newest_fixes_and_its_key_stays_secret(tmp_path, hub_port, create_listener):
     server, utc_s = create_listener(), time.time()
     server.listen()
@@ -165,12 +164,12 @@ def test_caltopo_gets_only_fresh_newest_fixes_and_its_key_stays_secret(tmp_path,
         ("Air Desk", utc_s - 600, Location(2, 2)),
         ("stranger", utc_s - 15, Location(3, 3)),
     ]
-    add_inbox_messages(directory, messages)
+    add_inbox_messages(directory, messages, is_to_command=True)
     prefix = "/api/v1/position/report/SECRET%2F1?id=Team+1"
     with start_command("run", directory, stderr=subprocess.PIPE) as process:
         for status_line in "invalid {target}", "HTTP/1.1 503 {target}", "HTTP/1.1 200 OK":
             assert answer_request(server, status_line) == f"{prefix}&lat=46.50000&lng=7.25000"
-        add_inbox_messages(directory, [("Team 1", utc_s, Location(-46.6, -7.3))])
+        add_inbox_messages(directory, [("Team 1", utc_s, Location(-46.6, -7.3))], is_to_command=True)
         assert answer_request(server, "HTTP/1.1 403 {target}") == f"{prefix}&lat=-46.60000&lng=-7.30000"
         client = NodeClient(directory)
         wait_until(lambda: client.get_status()["daemon"]["caltopo"]["error"] == "HTTP status 403")

@@ -76,7 +76,7 @@ def test_position_is_sent_only_if_both_certificates_verify(
     settings = {"cot_password": "secret", "cot_server_name": "takserver"} | settings
     url = f"tls://{TcpAddress(*listener.getsockname())}"
     directory = provision_member(tmp_path / "base", "Base", hub_port, cot=url, **settings)
-    add_inbox_messages(directory, [("Air Desk", time.time(), Location(46.5, 7.25))])
+    add_inbox_messages(directory, [("Air Desk", time.time(), Location(46.5, 7.25))], is_to_command=True)
     write_certificates(directory)
     context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     context.verify_mode = ssl.CERT_REQUIRED

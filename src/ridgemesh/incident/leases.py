@@ -7,14 +7,11 @@ from collections.abc import Callable, Mapping
 from typing import NamedTuple
 
 from ridgemesh.core.bounded import insert_bounded
-from ridgemesh.incident.messages import ForwardedFix, LeaseClaim, LeaseClock
+from ridgemesh.incident.messages import LeaseClaim, LeaseClock
 
 CLOCK_TOLERANCE_S = 2.0  # A claim has whole seconds, and takes time to arrive.
 
 _LEASE_COUNT_MAX = 1024
-_FIX_LIFETIME_S = 150.0  # Its sender repeats a forwarded fix every minute.
-_FIX_RETENTION_S = 180.0  # After that, no older fix is fresh enough for CalTopo.
-_RETAINED_FIX_COUNT_MAX = 64  # They are sent in one burst.
 _OUTBOX_LEASE_ID_BYTES = 2
 
 
@@ -52,7 +49,7 @@ class Leases:
     def __init__(
         self,
         own_short_address: int,
-        send_to_peers: Callable[[LeaseClaim | LeaseClock | ForwardedFix, float], None],
+        send_to_peers: Callable[[LeaseClaim | LeaseClock, float], None],
         get_utc_s: Callable[[], float],
     ) -> None:
         self._get_utc_s = get_utc_s
@@ -62,8 +59,6 @@ class Leases:
         self._lease_starts_s: dict[bytes, float] = {}
         self._peer_claims: OrderedDict[bytes, _PeerClaim] = OrderedDict()
         self._clock_origins_s: OrderedDict[bytes, float] = OrderedDict()  # Of peers' claims, at `now_s` 0.
-        self._peer_fixes: OrderedDict[bytes, tuple[int, float]] = OrderedDict()  # With their expiry.
-        self._retained_fixes: OrderedDict[bytes, tuple[ForwardedFix, float]] = OrderedDict()  # Likewise.
         # By lease and then by clock id. A message has its own id if the author's clock was set since.
         self._own_origins_s: dict[bytes, dict[bytes, float]] = {}
 
@@ -132,26 +127,7 @@ class Leases:
             insert_bounded(self._peer_claims, lease_id, peer_claim, _LEASE_COUNT_MAX)
             self._own_claim_times_s.pop(lease_id, None)
 
-    def announce_fix(self, fix: ForwardedFix, now_s: float) -> None:
-        self._send_to_peers(fix, now_s)
-
-    def retain_fix(self, fix: ForwardedFix, now_s: float) -> None:
-        """Repeat `fix` to each peer that connects within `_FIX_RETENTION_S`."""
-        entry = fix, now_s + _FIX_RETENTION_S
-        insert_bounded(self._retained_fixes, fix.item_id, entry, _RETAINED_FIX_COUNT_MAX)
-
-    def receive_fix(self, fix: ForwardedFix, now_s: float) -> None:
-        if not self.has_newer_fix(fix, now_s):
-            insert_bounded(
-                self._peer_fixes, fix.item_id, (fix.fixed_at_s, now_s + _FIX_LIFETIME_S), _LEASE_COUNT_MAX
-            )
-
-    def has_newer_fix(self, fix: ForwardedFix, now_s: float) -> bool:
-        """Return whether a peer forwards a later fix of the same member to the same server."""
-        fixed_at_s, expiry_s = self._peer_fixes.get(fix.item_id, (0, now_s))
-        return now_s < expiry_s and fixed_at_s > fix.fixed_at_s
-
-    def list_claims(self, now_s: float) -> list[LeaseClaim | LeaseClock | ForwardedFix]:
+    def list_claims(self, now_s: float) -> list[LeaseClaim | LeaseClock]:
         """Return what a coordinator that has just connected must know."""
         clocks = (
             LeaseClock(key, max(int(now_s + origin_s), 0))
@@ -159,8 +135,7 @@ class Leases:
             if self.is_leased_to_peer(key[:_OUTBOX_LEASE_ID_BYTES], now_s)
         )
         own_ids = (key for key in self._own_claim_times_s if self._is_claimant(key, now_s))
-        fixes = (fix for fix, expiry_s in self._retained_fixes.values() if now_s < expiry_s)
-        return [*clocks, *(message for key in own_ids for message in self._create_claim(key, now_s)), *fixes]
+        return [*clocks, *(message for key in own_ids for message in self._create_claim(key, now_s))]
 
     def _create_claim(self, lease_id: bytes, now_s: float) -> list[LeaseClaim | LeaseClock]:
         return [

@@ -72,13 +72,6 @@ class LeaseClock(NamedTuple):
     utc_s: int
 
 
-class ForwardedFix(NamedTuple):
-    """The sender forwards a fix that is not in the log. `item_id` names the map server and the member."""
-
-    item_id: bytes
-    fixed_at_s: int  # For CalTopo, the fix's order key instead.
-
-
 class CommitFragment(NamedTuple):
     """Part of the entry with `key`, which is too long for a `CommitRequest`."""
 
@@ -98,7 +91,6 @@ IncidentMessage = (
     | CommitRequest
     | CommitReply
     | LeaseClock
-    | ForwardedFix
     | CommitFragment
 )
 _MESSAGE_TYPES: tuple[type[IncidentMessage], ...] = get_args(IncidentMessage)  # The index is the wire value.

@@ -23,7 +23,6 @@ from ridgemesh.incident.messages import (
     CommitFragment,
     CommitReply,
     CommitRequest,
-    ForwardedFix,
     IncidentMessage,
     LeaseClaim,
     LeaseClock,
@@ -218,8 +217,6 @@ class Replica:
                         self._omit_announcement(now_s)
                 case LeaseClaim() | LeaseClock():
                     self._receive_lease_message(peer, message, now_s)
-                case ForwardedFix():
-                    self.leases.receive_fix(message, now_s)
                 case CommitRequest():
                     self._answer_commit_request(peer, message, now_s)
                 case CommitFragment():

@@ -14,11 +14,7 @@ from ridgemesh.crypto.roster import Member
 from ridgemesh.daemon.feeds.sources import POLL_INTERVAL_S, FeedArbiter, MemberPositions
 from ridgemesh.daemon.reconnect import CONNECT_TIMEOUT_S, Reconnector
 from ridgemesh.messaging.messenger import Messenger
-from ridgemesh.messaging.store.positions import (
-    Position,
-    find_newest_fix_times_s,
-    list_shared_position_senders,
-)
+from ridgemesh.messaging.store.positions import Position
 
 CALTOPO_FIX_AGE_MAX_S = 180
 
@@ -59,6 +55,7 @@ class CalTopoFeed:
             "error": self._connection.error or (_OLD_FIX_ERROR if self._is_last_fix_old else None),
             "sent_count": self._sent_count,
             "is_log_forwarded": self._is_log_forwarded,
+            "private_sender_count": self._positions.count_private_senders(),
         }
 
     async def _report_positions(self) -> None:
@@ -90,11 +87,9 @@ class CalTopoFeed:
         self._known_positions = positions
 
     def _skip_obsolete_positions(self) -> None:
-        """A skip is final, because a peer's announcement expires and a slow clock reaches a fix's time."""
+        """A skip is final, because a slow clock later reaches a fix's time."""
         for member, position in self._positions.read_positions().values():
-            fix_key = self._positions.fix_keys[member.address]
-            is_obsolete = self._arbiter.is_fix_key_obsolete(self._server_name, member.address, fix_key)
-            if is_obsolete or self._is_age_hidden(position):
+            if self._is_age_hidden(position):
                 self._reported_positions[member.address] = position
 
     async def _synchronize_clock(self) -> None:
@@ -129,9 +124,9 @@ class CalTopoFeed:
 
     def _find_sender_time_s(self, position: Position) -> float | None:
         """Return the time of `position` by its sender's clock, or None if it is too old by any clock."""
-        times_s = find_newest_fix_times_s(self._context.store, position.address)
+        fix = self._positions.fixes[position.address]
         oldest_s = self._context.clock.get_steady_s() - CALTOPO_FIX_AGE_MAX_S
-        return times_s[0] if times_s and times_s[1] >= oldest_s else None
+        return fix.sender_time_s if fix.received_steady_s >= oldest_s else None
 
     def _is_fresh(self, position: Position) -> bool:
         if time.time() - position.fixed_at_s <= CALTOPO_FIX_AGE_MAX_S:
@@ -158,8 +153,6 @@ class CalTopoFeed:
         query = urlencode(
             {"id": member.call_sign, "lat": f"{location.lat:.5f}", "lng": f"{location.lon:.5f}"}
         )
-        is_shared = member.address in list_shared_position_senders(self._context.store)
-        fix_key = self._positions.fix_keys[member.address]
         status = await asyncio.to_thread(self._send_request, query)
         if status < HTTPStatus.INTERNAL_SERVER_ERROR and status != HTTPStatus.TOO_MANY_REQUESTS:
             self._reported_positions[member.address] = position  # Repeating it would give the same result.
@@ -167,8 +160,6 @@ class CalTopoFeed:
             self._failure_counts[member.address] += 1
             raise OSError(f"HTTP status {status}")
         del self._failure_counts[member.address]
-        if not is_shared:  # The peers have only an older fix.
-            self._arbiter.announce_fix_key(self._server_name, member.address, fix_key)
         self._connection.mark_connected()
         self._sent_count += 1
 

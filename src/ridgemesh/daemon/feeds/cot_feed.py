@@ -35,7 +35,7 @@ from ridgemesh.messaging.messenger import Messenger
 from ridgemesh.messaging.model import InboxMessage, get_notice
 from ridgemesh.messaging.store.conversations import get_steady_time_s
 from ridgemesh.messaging.store.feed_ends import read_ended_uids, write_ended_uids
-from ridgemesh.messaging.store.positions import Position, list_shared_position_senders, list_track
+from ridgemesh.messaging.store.positions import Position, list_track
 from ridgemesh.node.config import NodeConfig, parse_tcp_address
 
 COT_REFRESH_INTERVAL_S = 60
@@ -86,6 +86,7 @@ class CotFeed:
         return self._connection.get_status() | {
             "sent_count": self._sent_count,
             "is_log_forwarded": self._is_log_forwarded,
+            "private_sender_count": self._positions.count_private_senders(),
             "alerts_without_position": self._alerts_without_position,
         }
 
@@ -162,7 +163,7 @@ class CotFeed:
             )
             if has_stalled and not self._is_log_forwarded:
                 raise _StallError("the server acknowledges no data")
-            now_s, events = time.monotonic(), self._list_events(server_name)
+            now_s, events = time.monotonic(), self._list_events()
             self._save_applied_ends()
             due_times_s = {state: due_times_s.get(state, -math.inf) for state in events}
             # Changes precede repetitions, of which thousands can be due. The rest waits for the next poll.
@@ -185,7 +186,7 @@ class CotFeed:
                 write_ended_uids(self._context.store, self._applied_ends)
                 self._stored_ends = self._applied_ends
 
-    def _list_events(self, server_name: str | None = None) -> dict[Hashable, Callable[[], bytes]]:
+    def _list_events(self) -> dict[Hashable, Callable[[], bytes]]:
         """Return an encoder for each current event, alerts first, keyed by the state that it reports."""
         utc_s = time.time()
         positions = self._positions.read_positions()
@@ -197,7 +198,8 @@ class CotFeed:
         for alert in alerts + missed_alerts:
             # A sender that was revoked with its radio still needs help, and its alert an end.
             if author := self._context.roster.find_record(self._sos.get_author(alert.message)):
-                fix = positions[author.address][1] if author.address in positions else self._find_fix(alert)
+                is_listed = alert.message.is_shared and author.address in positions
+                fix = positions[author.address][1] if is_listed else self._find_fix(alert)
                 notice = get_notice(alert.message)
                 state = author, fix, notice.notice_id, notice.text, alert.end is not None
                 is_shared = alert.message.is_shared and author.role is Role.HANDHELD
@@ -209,15 +211,11 @@ class CotFeed:
                     if not alert.end:
                         self._raised_at_s[notice.notice_id] = self._context.clock.get_steady_s()
                 self._alerts_without_position += fix is None
-        shared_senders = set(list_shared_position_senders(self._context.store))
         for member, position in self._positions.list_forwarded_positions(self._is_log_forwarded):
-            is_fresh = utc_s < position.fixed_at_s + STALE_AFTER_S
-            is_obsolete = self._arbiter.is_fix_obsolete(server_name, position)
-            if is_fresh and not (is_obsolete or self._has_server_newer_fix(member, position)):
-                is_shared = member.address in shared_senders
-                events[position] = partial(
-                    self._encode_position, member, position, None if is_shared else server_name
-                )
+            if utc_s < position.fixed_at_s + STALE_AFTER_S and not self._has_server_newer_fix(
+                member, position
+            ):
+                events[position] = partial(encode_position, member, position)
         removed_ids = list_removed_marker_ids(
             self._context.store,
             self._context.identity.address,
@@ -249,11 +247,6 @@ class CotFeed:
             is_repeated and fix and self._has_server_newer_fix(author, fix)
         )
 
-    def _encode_position(self, member: Member, position: Position, server_name: str | None) -> bytes:
-        """With a `server_name`, also keep the other coordinators from repeating an older fix there."""
-        self._arbiter.announce_fix(server_name, position)
-        return encode_position(member, position)
-
     def _list_alerts(self) -> list[SosAlert]:
         oldest_s = self._context.clock.get_steady_s() - ACKNOWLEDGED_ALERT_LIFETIME_S
         return [
@@ -277,7 +270,7 @@ class CotFeed:
         return [alert for alert in alerts if alert.end]
 
     def _find_fix(self, alert: SosAlert) -> Position | None:
-        """Return the newest position of a sender that the feed does not list, as after its revocation."""
+        """Return the newest position for a private SOS, or of a sender that the feed does not list."""
         track = list_track(self._context.store, self._sos.get_author(alert.message), limit=1)
         return track[0] if track else self._get_fix(alert)
 

@@ -6,7 +6,6 @@ from collections.abc import Callable, Mapping
 from ridgemesh.crypto.roster import Member, Role
 from ridgemesh.incident.leases import CLOCK_TOLERANCE_S, Leases, get_outbox_lease_id
 from ridgemesh.incident.messages import (
-    ForwardedFix,
     IncidentMessage,
     LeaseClaim,
     LeaseClock,
@@ -107,8 +106,6 @@ class ArbitratingReplica(StreamReplica):
                 self.leases.record_clock(message, now_s)
             if isinstance(message, LeaseClaim):
                 self.leases.receive_claim(sender.short_address, message, now_s)
-            elif isinstance(message, ForwardedFix):
-                self.leases.receive_fix(message, now_s)
 
     def receive_datagram(self, sender: Member, content: bytes, now_s: float) -> None:
         self._detect_pause(now_s)

@@ -5,7 +5,6 @@ from dataclasses import replace
 from typing import NamedTuple
 
 from ridgemesh.crypto.roster import Roster
-from ridgemesh.messaging.delivery.records import ORDER_KEY_COUNT
 from ridgemesh.messaging.model import Location
 from ridgemesh.messaging.store.checksums import format_checked_columns
 from ridgemesh.messaging.store.messages import MessageStore, verify_row
@@ -22,6 +21,12 @@ class Position(NamedTuple):
     address: bytes
     location: Location
     fixed_at_s: float
+
+
+class FeedFix(NamedTuple):
+    position: Position
+    sender_time_s: float  # The fix's Unix time by the sender's clock, even if that is wrong.
+    received_steady_s: float
 
 
 class SentFix(NamedTuple):
@@ -45,10 +50,30 @@ def list_newest_positions(store: MessageStore, after_row_id: int = 0) -> list[Po
     return _select_positions(store, query, after_row_id)
 
 
-def list_shared_position_senders(store: MessageStore) -> list[bytes]:
-    """Return the senders whose newest position was addressed to `command`."""
-    query = "SELECT address FROM contacts CROSS JOIN inbox ON row_id = position_row_id WHERE is_to_command"
-    return [address for (address,) in store.execute_statement(query)]
+def list_feed_fixes(store: MessageStore, after_row_id: int, is_shared_only: bool) -> list[FeedFix]:
+    """Return the newest position of each sender that has one after the inbox row `after_row_id`."""
+    is_fix = "fix_order_key IS NOT NULL AND (is_to_command OR NOT ?2)"
+    senders = f"SELECT DISTINCT sender FROM inbox NOT INDEXED WHERE row_id > ?1 AND {is_fix}"
+    rows = store.execute_statement(
+        f"SELECT sender, created_at_s - fix_age_s, received_at_s - clock_offset_s, {_POSITION_COLUMNS}"
+        f" FROM inbox WHERE row_id IN (SELECT (SELECT row_id FROM inbox WHERE sender = address AND {is_fix}"
+        " ORDER BY fix_order_key DESC, row_id DESC LIMIT 1)"
+        f" FROM contacts WHERE position_row_id IS NOT NULL AND (?1 = 0 OR address IN ({senders})))",
+        after_row_id,
+        is_shared_only,
+    )
+    return [
+        FeedFix(Position(row[0], _parse_location(row), row["fixed_at_s"]), row[1], row[2]) for row in rows
+    ]
+
+
+def count_private_position_senders(store: MessageStore, after_steady_s: float) -> int:
+    """Return how many senders' newest position arrived after `after_steady_s`, and not for `command`."""
+    query = (
+        "SELECT count(*) FROM contacts CROSS JOIN inbox ON row_id = position_row_id"
+        " WHERE NOT is_to_command AND received_at_s - inbox.clock_offset_s > ?"
+    )
+    return int(store.execute_statement(query, after_steady_s)[0][0])
 
 
 def list_track(
@@ -70,25 +95,6 @@ def find_newest_location(store: MessageStore, sender: bytes) -> Location | None:
     )
     rows = store.execute_statement(query, sender)
     return replace(_parse_location(rows[0]), accuracy_m=0) if rows else None
-
-
-def find_newest_fix_times_s(store: MessageStore, sender: bytes) -> tuple[float, float] | None:
-    """Return the time of the newest fix of `sender` by its own clock, and the steady time of arrival."""
-    query = (
-        "SELECT created_at_s - fix_age_s, received_at_s - inbox.clock_offset_s"
-        " FROM contacts CROSS JOIN inbox ON row_id = position_row_id WHERE address = ?"
-    )
-    rows = store.execute_statement(query, sender)
-    return (rows[0][0], rows[0][1]) if rows else None
-
-
-def get_newest_fix_key(store: MessageStore, sender: bytes) -> int:
-    """Return the order key that `sender` gave its newest fix, without the epoch that this node adds."""
-    query = (
-        "SELECT fix_order_key FROM contacts CROSS JOIN inbox ON row_id = position_row_id WHERE address = ?"
-    )
-    rows = store.execute_statement(query, sender)
-    return int(rows[0][0]) % ORDER_KEY_COUNT if rows else 0
 
 
 def find_last_sent_fix(store: MessageStore) -> SentFix | None:
