@@ -26,6 +26,12 @@ class TeamSnapshot:
         for address, name in self.names.items():
             self.addresses[name].add(address)
         self.members, self._teams = (read_records(store, kind) for kind in _KINDS)
+        self._listed_names = {  # The teams whose list of members is current.
+            name
+            for name, addresses in self.addresses.items()
+            if (team := self._teams.get(name.encode()))
+            and {*decode_members(context, team.get_bytes(TeamField.MEMBERS))} == addresses
+        }
         self._held = {kind: read_held_records(store, kind) for kind in _KINDS}
         self._unproven: defaultdict[tuple[bytes, str], tuple[VersionedRecord, ...]] = defaultdict(tuple)
         for message in list_unproven_team_notices(store):
@@ -50,11 +56,10 @@ class TeamSnapshot:
         member = self.members[address]
         name = member.get_text(MemberField.TEAM)
         expected = Assignment(member, self._teams.get(name.encode(), VersionedRecord(RecordKind.TEAM, b"")))
-        listed = decode_members(self._context, expected.team.get_bytes(TeamField.MEMBERS))
         states = {MessageStatus.DELIVERED: (state := self.get_held_assignment(address, name))}
         for status in MessageStatus.PENDING, MessageStatus.FAILED:
             states[status] = state = state.merge(self._unproven[address, status])
-        if state.list_data() != expected.list_data() or (name and set(listed) != self.addresses[name]):
+        if state.list_data() != expected.list_data() or (name and name not in self._listed_names):
             return OUTDATED
         return next(status for status, other in states.items() if other.list_values() == state.list_values())
 
