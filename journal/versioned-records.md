@@ -9,11 +9,11 @@ At d6b62f8c the only abstraction was a message, so a node inferred shared state 
 - An SOS was reopened by nobody: each node derived that from failed copies and contact times, so it sent nothing and the field never learned of it. A reopening was an acknowledgement whose text was not empty, with a count in the text to defeat deduplication.
 - All record types and nearly all notice codes were taken, and each new field needed two columns and a checksum.
 
-Nine strict expected failures had these causes. [The manual](../docs/internals/records.md) has the result; this entry has the choices.
+Eight strict expected failures of these causes pass now. [The manual](../docs/internals/records.md) has the result; this entry has the choices.
 
 ## The version of a value
 
-None of the rejected options was built. Each failed on paper, against the test that its row names.
+None of the rejected options was built. Each failed on paper.
 
 | Option | Result |
 | --- | --- |
@@ -37,12 +37,12 @@ So the answer's version follows from its content: three times the round, plus op
 
 "Closed, but still transmitting" as a mere display state was rejected. It would have deleted the monitor, but a live SOS would have stayed closed on TAK and at the teammates.
 
-Two mistakes were caught before a test had them:
+Two repairs had to be limited:
 
 - A coordinator's relay of a cancellation first counted everywhere. A stolen coordinator could then have ended an SOS at its peers for good, where its closure lapses at its revocation. Coordinators now count only the sender's own.
-- A restored sender first believed any recipient that said "you have cancelled this". It now believes only a coordinator, so that case stays an expected failure for an SOS that names only a handheld.
+- A restored sender could learn of its cancellation from any recipient, but then any recipient could silence an SOS. It believes only a coordinator, so that case stays an expected failure for an SOS that names only a handheld.
 
-The monitor first ran its queries every 3 s, which took the longest test of `test_sos_ends.py` from about 7 s to 17 s. It now skips a poll if the database has not changed.
+The monitor first ran its queries every 3 s, and the longest test of `test_sos_ends.py` took 17 s. It now skips a poll if the database has not changed, and that takes 7 s.
 
 ## Markers and incidents
 
