@@ -1,11 +1,15 @@
 """P4 at one gateway: everything that it puts on the radio must trace back to a radio mention."""
 
 from collections import defaultdict
+from contextlib import suppress
 
 from ridgemesh.core import payloads
-from ridgemesh.core.radio_packet import Packet, PacketKind
+from ridgemesh.core.errors import MalformedPacketError
+from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.crypto.identity import compute_address
 from ridgemesh.crypto.roster import Role
+from ridgemesh.node.config import ROUTER_ROLES
+from ridgemesh.node.planning.messages import parse_link_report
 from ridgemesh.radio.broadcast import BROADCAST_HEADER_BYTES, is_in_group
 from ridgemesh.testbed.checker.context import CheckContext
 from ridgemesh.testbed.checker.decoding import decode_payload, extract_content
@@ -51,6 +55,9 @@ class LeakChecker:
         if packet.kind is PacketKind.GROUP:
             self._check_broadcast(packet)
             return
+        if packet.kind is PacketKind.PLAN and packet.source == self._get_short_address(self._name):
+            self._check_link_report(packet)
+            return
         description = f"transmitted {packet.kind.name} for short address {packet.destination}"
         content = extract_content(packet)
         if packet.destination not in self.mentioned_short_addresses:
@@ -66,6 +73,16 @@ class LeakChecker:
             self._record_violation(
                 f"{description} that matches no backbone packet for a mentioned destination"
             )
+
+    def _check_link_report(self, packet: Packet) -> None:
+        """A gateway without an uplink reports to its parent, as any relay does."""
+        with suppress(MalformedPacketError):
+            roles = set(
+                map(self._context.district.roster.get_role, parse_link_report(packet.payload).levels_db)
+            )
+            if packet.destination == UPLINK_ADDRESS and roles.issubset(ROUTER_ROLES):
+                return
+        self._record_violation("transmitted a PLAN packet of its own that is no link report")
 
     def _check_broadcast(self, packet: Packet) -> None:
         roster, mentioned = self._context.district.roster, self.mentioned_short_addresses
