@@ -7,6 +7,7 @@ from dataclasses import asdict
 from functools import partial
 from typing import Any, NamedTuple, TextIO
 
+from ridgemesh.backbone.packet import BackbonePacket
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.crypto.stored_proof import ProofFields, StoredProof, parse_proof_fields
 from ridgemesh.messaging.model import EventKind, InboxMessage, MessageEvent, Notice
@@ -202,6 +203,9 @@ class Recorder:
         self._write_trace(name, "fault_started" if is_active else "fault_ended", type=fault_type)
         if fault_type == "crash" and not is_active:
             self._backbone_counts_since_boot.pop(name, None)
+
+    def record_replayed_announce(self, announce: BackbonePacket) -> None:
+        self.boundary.record_replayed_announce(announce)
 
     def record_hub_outage(self, name: str, duration_s: float) -> None:
         self._context.record_hub_outage(name, duration_s)

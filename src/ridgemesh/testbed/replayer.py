@@ -4,6 +4,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator, Mapping, Sequence
 from itertools import cycle, islice
 
+from ridgemesh.backbone.packet import BackbonePacket
 from ridgemesh.messaging.model import COMMAND_RECIPIENT
 from ridgemesh.node.config import ROUTER_ROLES
 from ridgemesh.testbed.driver import ModemControl, ScenarioDriver
@@ -149,11 +150,19 @@ class EventReplayer:
             backbone.add_load(generate_frames(), rate_per_s)
 
     def _generate_flood(self, event: FloodEvent, backbone: BackboneNetwork) -> Iterator[bytes]:
+        recorded_announces: set[BackbonePacket] = set()
+
+        def replay_announce(address: bytes) -> BackbonePacket | None:
+            if (announce := backbone.announces.get(address)) and announce not in recorded_announces:
+                recorded_announces.add(announce)
+                self.recorder.record_replayed_announce(announce)
+            return announce
+
         frames = generate_flood(
             event.kind,
             create_random(self._scenario.seed, f"flood/{event.index}"),
             self._district.identities[event.target].public_key if event.target else None,
-            backbone.announces.get,
+            replay_announce,
         )
         return islice(frames, round(event.rate_per_s * event.duration_s))
 

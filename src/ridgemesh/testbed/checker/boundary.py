@@ -26,7 +26,7 @@ from ridgemesh.testbed.checker.decoding import (
     list_local_addresses,
 )
 from ridgemesh.testbed.checker.leaks import LeakChecker, ReplyAddresses
-from ridgemesh.testbed.checker.member_channel import MemberChannelDecoder
+from ridgemesh.testbed.checker.member_channel import ChannelPacket, MemberChannelDecoder
 from ridgemesh.testbed.checker.radio_load import STATUS_AGE_MAX_S
 from ridgemesh.testbed.checker.readiness import ReadinessChecker
 from ridgemesh.testbed.checker.replies import ReplyChecker
@@ -74,6 +74,11 @@ class BoundaryChecker:
             self._load_targets[compute_marker(self._context.district.identities[target].address)] = target
             if event.kind in ("data", "link_request"):
                 self._replies.record_flood(target, event.at_s + event.duration_s)
+
+    def record_replayed_announce(self, announce: BackbonePacket) -> None:
+        """A flood gives every gateway this genuine packet, which can answer a handheld's path request."""
+        for gateway in self._gateways.values():
+            gateway.leaks.record_inbound_packet(announce.destination, ChannelPacket(announce.body))
 
     def record_status(self, name: str, status: dict[str, Any]) -> None:
         self._gateways[name].readiness.record_status(status)
