@@ -24,6 +24,7 @@ _SOLICITATION_COUNT = 4
 SEARCH_INTERVAL_MIN_S = 45.0
 SEARCH_INTERVAL_MAX_S = 1200.0
 _SEARCH_INTERVAL_GROWTH = 4
+_JOIN_S = 180.0  # After its boot, a node that hears a relay on frequency 0 waits there for a route.
 
 
 def supports_cells(parameters: RadioParameters) -> bool:
@@ -71,6 +72,7 @@ class SwitchingAccess(ABC):
         self._contention_end_s = -math.inf  # Until then, a frame of contention may be in the modem.
         self._search_frequencies = b""
         self._search_interval_s, self._search_end_s = 0.0, now_s
+        self._join_end_s = now_s + _JOIN_S
         self._schedule_search(now_s)
 
     def _set_mode(self, mode: AccessMode) -> None:
@@ -113,6 +115,8 @@ class SwitchingAccess(ABC):
     def _handle_search_timer(self, now_s: float) -> None:
         if self._mode is not AccessMode.CONTENTION:
             self._continue_search(now_s)
+        elif now_s < self._join_end_s and len(self._parts.router.neighbors):
+            self._schedule_search(now_s)
         elif (limit_s := self._get_search_interval_limit_s(now_s)) < math.inf and (
             now_s >= self._search_end_s + min(self._search_interval_s, limit_s)
         ):
