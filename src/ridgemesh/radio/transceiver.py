@@ -86,6 +86,10 @@ class Transceiver:
         due_s = max(due_s, router.budget.ready_s)
         return self._updates.due_s if self._updates and self._updates.due_s < due_s else due_s
 
+    @property
+    def update_due_s(self) -> float:
+        return self._updates.due_s if self._updates else math.inf
+
     def take_standalone_frame(self, now_s: float) -> bytes | None:
         if self._updates and self._updates.due_s <= now_s:
             is_recent = now_s < self._update_sent_s + _UPDATE_INTERVAL_MAX_S * self._context.time_scale

@@ -133,6 +133,15 @@ def is_update_frame(data: bytes) -> bool:
     return data[0] & (_HANDHELD_FRAME | _RELAY_FRAME | StandaloneType.UPDATE) == StandaloneType.UPDATE
 
 
+def get_standalone_sender(data: bytes) -> int:
+    return int.from_bytes(data[:2]) & ADDRESS_MASK
+
+
+def get_update_target(data: bytes) -> int:
+    """Return the node that the standalone frame `data` is for, or 0 for all."""
+    return int.from_bytes(data[2:4])
+
+
 def is_scheduled_frame(data: bytes) -> bool:
     """Return whether `data` starts like a frame of scheduled cells."""
     return bool(data) and data[0] & (_HANDHELD_FRAME | _SCHEDULED_FRAME) == _SCHEDULED_FRAME

@@ -33,9 +33,7 @@ _CELL_TIMEOUT_S = 30.0  # Two periods.
 _LOSS_MISS_COUNT = 4
 _ATTACH_MARGIN_DB = 3.0  # Until the search has lasted `_SELECTIVE_SEARCH_S`.
 _SELECTIVE_SEARCH_S = 40.0
-_UNCOVERED_SEARCH_INTERVAL_S = 300.0  # Without a relay, if it has never heard a cell.
-_SILENT_INTERVAL_COUNT = 2.2
-_SILENT_SEARCH_INTERVAL_S = 120.0
+_UNCOVERED_SEARCH_INTERVAL_S = 180.0  # Without a relay, if it has never heard a cell.
 _SWEEP_DELAY_S = 8.0
 _CHANGE_DELAY_S = 1.5  # By then, the last frame of the previous plan has arrived.
 
@@ -98,13 +96,12 @@ class HandheldCellAccess(SwitchingAccess):
         self._modem.change_frequency(cell.frequency, now_s)
 
     def _get_search_interval_limit_s(self, now_s: float) -> float:
-        router = self._parts.router
-        if parent := router.neighbors.get_neighbor(router.parent):
-            # A relay that has fallen silent may have opened its cell.
-            if now_s - parent.heard_s > _SILENT_INTERVAL_COUNT * parent.interval_s:
-                return _SILENT_SEARCH_INTERVAL_S
-            return math.inf if router.has_uplink else SEARCH_INTERVAL_MAX_S
+        if parent := self._get_live_parent(now_s):
+            return math.inf if parent.has_uplink else SEARCH_INTERVAL_MAX_S
         return SEARCH_INTERVAL_MIN_S if self._table.cells else _UNCOVERED_SEARCH_INTERVAL_S
+
+    def _can_answer(self, neighbor: int) -> bool:
+        return self._client is not None and neighbor == self._client.relay
 
     def _list_likely_frequencies(self, now_s: float) -> list[int]:
         return self._table.list_known_frequencies(now_s)

@@ -55,6 +55,7 @@ class _Child(NamedTuple):
     history: int = 0  # Bit i is set if the response to poll `sequence - i` was accepted.
     miss_count: int = 0
     needs_beacon: bool = True
+    update_id: int = 0  # As for `UpdateOutbox.take_frame`.
 
 
 def compute_joined_deadline_s(period_s: float) -> float:
@@ -78,12 +79,13 @@ class Poller:
     def __init__(self, station: Station) -> None:
         self._station = station
         self._children = AddressTable(
-            station.context.arena, "cell_children", CHILD_COUNT_MAX, "eeIHeHBBB?", _Child
+            station.context.arena, "cell_children", CHILD_COUNT_MAX, "eeIHeHBBB?B", _Child
         )
         self.child = 0
         self.timer_s = math.inf
         self._period_s = self._started_s = self._poll_end_s = self._response_timeout_s = 0.0
         self._frequency = self._poll_count = self._failure_count = 0
+        self._has_sent_update = False  # Since the last poll.
         self._has_beacon = self._has_backlog = self._may_continue = self._awaits_response = False
 
     def apply_plan(self, plan: RelayPlan, elapsed_s: float) -> None:
@@ -187,6 +189,14 @@ class Poller:
         free_bytes = timing.find_frame_bytes(last_end_s - now_s) - POLL_HEADER_BYTES
         if free_bytes < 0:
             return None
+        if free_bytes > _GRANT_BYTES_MIN and not self._has_sent_update:
+            data, update_id = station.updates.take_frame(child.address.__eq__, child.update_id, now_s)
+            if data:
+                self._children.put_record(child._replace(update_id=update_id))
+                station.modem.send_frame(data, now_s, senses_carrier=True)
+                self._has_sent_update, self.timer_s = True, now_s
+                return data
+        self._has_sent_update = False
         beacon = station.router.create_beacon(now_s) if child.needs_beacon else None
         if measure_beacon_bytes(beacon) > free_bytes:
             beacon = None

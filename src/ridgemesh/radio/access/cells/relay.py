@@ -108,7 +108,10 @@ class RelayCellAccess(SwitchingAccess):
         self._parts.link.update_timers(now_s)
 
     def _get_search_interval_limit_s(self, now_s: float) -> float:
-        if not self._parts.router.has_uplink:
+        router, parent = self._parts.router, self._get_live_parent(now_s)
+        if router.parent and not parent:
+            return _REJOIN_INTERVAL_S
+        if not router.has_uplink:
             self._rejoin_s = now_s + _REJOIN_INTERVAL_S  # A returning root announces its cell meanwhile.
             return SEARCH_INTERVAL_MAX_S
         plan = self._get_due_plan()
@@ -119,10 +122,16 @@ class RelayCellAccess(SwitchingAccess):
         if not self._station.router.has_own_uplink:
             super()._handle_search_timer(now_s)
             return
-        was_in_contention = self._mode is AccessMode.CONTENTION
-        self._enter_contention(now_s)
+        if was_in_contention := self._mode is AccessMode.CONTENTION:
+            self._schedule_search(now_s)
+        else:
+            self._enter_contention(now_s)
         if self._get_due_plan() and self._restart_s == math.inf:
             self._restart_s, self._change_due_s = now_s + _RESTART_DELAY_S * was_in_contention, now_s
+
+    def _can_answer(self, neighbor: int) -> bool:
+        """Another relay that it hears at home may be a guest, but one that it hears on a visit is not."""
+        return self._schedule.is_linked(neighbor) or not self._schedule.visitor.is_visiting
 
     def _list_likely_frequencies(self, now_s: float) -> list[int]:
         """The current and the planned parent come first, and then the backup."""
@@ -152,6 +161,11 @@ class RelayCellAccess(SwitchingAccess):
             plan = plan._replace(parent=parent, path_cost=header.price + _UNPLANNED_PATH_COST)
         self._start_plan(plan, now_s, now_s)
         self._schedule.visitor.join_parent(parent, header.frequency, deadline_s, now_s)
+
+    def _enter_contention(self, now_s: float) -> None:
+        if self._schedule.has_started:
+            self._station.router.beacons.restart_beacons(now_s)
+        super()._enter_contention(now_s)
 
     def _get_cell_timer(self) -> float:
         return self._schedule.get_timer()

@@ -17,7 +17,7 @@ from ridgemesh.radio.wire.cell_headers import (
     ResponseHeader,
     SlotHeader,
 )
-from ridgemesh.radio.wire.frame import PACKET_OVERHEAD_BYTES_MAX, Frame, get_frame_id
+from ridgemesh.radio.wire.frame import Frame, get_frame_id
 
 # After so many periods without a cell frame, or of a packet's or request's wait, the children wait instead.
 _STARVED_PERIOD_COUNT = 1.4
@@ -34,11 +34,11 @@ class RelaySchedule:
         self._station = station
         self._poller, self._cell = Poller(station), CellServer(station)
         self.visitor = Visitor(station)
-        self.frequency = 0
+        self.frequency = self._update_id = 0
         self.has_started = False
-        self._announcement: CellAnnouncement | None = None  # It follows the next window.
+        self._announcement: CellAnnouncement | None = None  # It precedes the next cell frame.
         self._announced_s = 0.0
-        self._idle_end_s = self._forced_s = -math.inf
+        self._idle_end_s = self._forced_s = self._unscheduled_s = -math.inf
         self.cell_overhead_s = station.timing.get_airtime_s(CELL_HEADER_BYTES) + station.timing.latency_max_s
 
     def apply_plan(self, plan: RelayPlan, origin_s: float, now_s: float) -> None:
@@ -52,6 +52,10 @@ class RelaySchedule:
             if not self._poller.has_child(child):
                 tree.remove_relay(child)
         self._station.modem.change_frequency(plan.frequency, now_s)
+
+    def is_linked(self, relay: int) -> bool:
+        """Return whether `relay` is the parent or a child."""
+        return relay == self.visitor.parent or self._poller.has_child(relay)
 
     def announce_change(self, announcement: CellAnnouncement, change_s: float) -> None:
         self._announcement, self._announced_s = announcement, change_s
@@ -116,12 +120,13 @@ class RelaySchedule:
     def _send_unscheduled_frame(
         self, entries: list[QueueEntry], limit_s: float, now_s: float
     ) -> bytes | None:
-        """Send a roster update, or the packets for a relay that has no appointment, after a cell frame."""
+        """Send a roster update, or the packets for a relay that has no appointment, between cell frames."""
         station, timing = self._station, self._station.timing
-        frame_s = timing.get_airtime_s(_GUEST_FRAME_BYTES + PACKET_OVERHEAD_BYTES_MAX)
-        if self._idle_end_s != self._cell.window_end_s or now_s + frame_s > limit_s:
+        if self._unscheduled_s >= self._cell.sent_s:
             return None
-        data = station.transceiver.take_standalone_frame(now_s)
+        data, self._update_id = station.updates.take_frame(
+            lambda target: not self.is_linked(target), self._update_id, now_s
+        )
         if self._announcement and not data:
             header = self._announcement._replace(delay_s=max(int(self._announced_s - now_s), 0))
             data, self._announcement = station.seal_frame(header, (), None, now_s), None
@@ -144,8 +149,9 @@ class RelaySchedule:
             )
         if data:
             station.modem.send_frame(data, now_s, senses_carrier=True)
-            self._idle_end_s = min(now_s + timing.get_airtime_s(len(data)) + _GUEST_ANSWER_S, limit_s)
-        return data
+            end_s = now_s + timing.get_airtime_s(len(data)) + _GUEST_ANSWER_S * bool(guests)
+            self._unscheduled_s, self._idle_end_s = now_s, min(end_s, limit_s)
+        return data or None
 
     def receive_frame(self, frame: Frame, frame_bytes: int, margin_db: float | None, now_s: float) -> None:
         header, own_address, visitor = frame.header, self._station.context.own_address, self.visitor

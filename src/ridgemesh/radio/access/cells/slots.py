@@ -86,6 +86,7 @@ class SlotClient:
         if not self._may_contend:
             return math.inf
         due_s = -math.inf if self._inquiry_since_s < math.inf else self._link.due_s
+        due_s = min(due_s, self._transceiver.update_due_s)
         due_s = max(due_s, self._grant_timeout_s)
         return due_s if self._has_requested_emergency else min(due_s, self._link.emergency_due_s)
 
@@ -198,7 +199,13 @@ class SlotClient:
         if self._inquiry_since_s < math.inf:
             inquiry_age_s = min(math.ceil(now_s - self._inquiry_since_s) + 1, _INQUIRY_AGE_MAX_S)
         selected, omitted = fill_frame(self._list_candidates(now_s), limit_bytes - bool(inquiry_age_s))
-        if is_late or not (is_granted or selected or omitted or inquiry_age_s):
+        if is_late:
+            return None
+        has_emergency = self._link.emergency_due_s <= now_s
+        if not (is_granted or has_emergency) and (data := self._transceiver.take_standalone_frame(now_s)):
+            self._modem.send_frame(data, now_s, senses_carrier=True)
+            return data
+        if not (is_granted or selected or omitted or inquiry_age_s):
             return None
         request_bytes_max = min(
             REQUEST_BYTES_MAX, self._context.parameters.mtu_bytes - SLOT_HEADER_BYTES - 10

@@ -7,6 +7,7 @@ from ridgemesh.radio.access.cells.load import CellLoad
 from ridgemesh.radio.access.cells.modem import TunedModem
 from ridgemesh.radio.access.cells.packets import Candidate, create_candidate
 from ridgemesh.radio.access.cells.timing import SlotTiming
+from ridgemesh.radio.access.cells.updates import UpdateOutbox
 from ridgemesh.radio.access.interface import RadioParts
 from ridgemesh.radio.link.queue import EntryState, QueueEntry
 from ridgemesh.radio.routing.relay import RelayRouter
@@ -32,6 +33,7 @@ class Station:
         self.forwarder, self.transceiver = parts.forwarder, parts.transceiver
         self.modem = modem
         self.timing = SlotTiming(parts.context.parameters)
+        self.updates = UpdateOutbox(parts.context, parts.transceiver)
         self.load = CellLoad(parts.context.parameters)
 
     def list_candidates(self, entries: list[QueueEntry], now_s: float) -> list[Candidate]:

@@ -12,7 +12,15 @@ from ridgemesh.radio.access.cells.congestion import CellCongestionControl
 from ridgemesh.radio.access.cells.modem import TunedModem
 from ridgemesh.radio.access.contention import ContentionAccess
 from ridgemesh.radio.access.interface import RadioParts
-from ridgemesh.radio.wire.frame import Frame, is_scheduled_frame, parse_frame
+from ridgemesh.radio.link.estimator import Neighbor
+from ridgemesh.radio.wire.cell_headers import ResponseHeader
+from ridgemesh.radio.wire.frame import (
+    Frame,
+    get_standalone_sender,
+    is_scheduled_frame,
+    is_update_frame,
+    parse_frame,
+)
 
 FREQUENCY_COUNT_MIN = 3
 
@@ -20,10 +28,13 @@ _CONTENTION_FRAME_TIMEOUT_S = 20.0
 _DWELL_S = 8.0  # On each frequency of a search.
 _SOLICITATION_TIMEOUT_S = 45.0
 _SOLICITATION_COUNT = 4
+_UPDATE_TIMEOUT_S = 900.0
 # The interval between searches grows, because a district without cells needs all nodes on frequency 0.
 SEARCH_INTERVAL_MIN_S = 45.0
 SEARCH_INTERVAL_MAX_S = 1200.0
 _SEARCH_INTERVAL_GROWTH = 4
+_SILENT_INTERVAL_COUNT = 2.2  # Of the intervals that a parent in contention advertises.
+_MISS_COUNT_MAX = 4
 _JOIN_S = 180.0  # After its boot, a node that hears a relay on frequency 0 waits there for a route.
 
 
@@ -72,6 +83,7 @@ class SwitchingAccess(ABC):
         self._contention_end_s = -math.inf  # Until then, a frame of contention may be in the modem.
         self._search_frequencies = b""
         self._search_interval_s, self._search_end_s = 0.0, now_s
+        self._contention_start_s = now_s  # Frames from before then may have come from a cell.
         self._join_end_s = now_s + _JOIN_S
         self._schedule_search(now_s)
 
@@ -83,6 +95,8 @@ class SwitchingAccess(ABC):
         self._search_due_s, self._search_interval_s = math.inf, 0.0
 
     def _enter_contention(self, now_s: float) -> None:
+        if self._mode is AccessMode.CELL:
+            self._contention_start_s = now_s
         self._set_mode(AccessMode.CONTENTION)
         self._modem.change_frequency(0, now_s)
         self._parts.router.set_preferred_parent(0, now_s)
@@ -94,6 +108,8 @@ class SwitchingAccess(ABC):
         self._search_due_s = now_s + delay_s
 
     def _start_search(self, now_s: float) -> None:
+        if self._mode is AccessMode.CELL:
+            self._contention_start_s = now_s + _DWELL_S
         context = self._parts.context
         count = context.parameters.frequency_count
         frequencies = order_frequencies(
@@ -125,8 +141,17 @@ class SwitchingAccess(ABC):
             self._schedule_search(now_s)
 
     def receive_bytes(self, data: bytes, margin_db: float | None, now_s: float) -> Frame | None:
+        is_update = bool(data) and is_update_frame(data)
+        if is_update and self._mode is AccessMode.SOLICITATION:  # This node may lack the key, not the time.
+            self._search_due_s = min(
+                now_s + _SOLICITATION_TIMEOUT_S, self._search_start_s + _UPDATE_TIMEOUT_S
+            )
         if self._mode in _CONTENDING_MODES:
             return self._contention.receive_bytes(data, margin_db, now_s)
+        if is_update and not (
+            self._mode is AccessMode.CELL and self._can_answer(get_standalone_sender(data))
+        ):
+            return None
         frame = self._parts.transceiver.receive_frame(data, margin_db, now_s)
         if frame is None and self._mode is AccessMode.SEARCH and is_scheduled_frame(data):
             with suppress(MalformedPacketError):
@@ -152,6 +177,8 @@ class SwitchingAccess(ABC):
             self._contention.handle_frame(frame, data, margin_db, now_s)
             return
         if self._mode in _CONTENDING_MODES:  # A cell frame also acknowledges the frames of contention.
+            if frame.sender == self._parts.router.parent and isinstance(frame.header, ResponseHeader):
+                self._contention_start_s = now_s + 1  # The parent only visits this frequency.
             self._contention.handle_frame(frame._replace(hops=()), data, margin_db, now_s)
         self._receive_scheduled_frame(frame, data, margin_db, now_s)
 
@@ -198,6 +225,22 @@ class SwitchingAccess(ABC):
         status = self._contention.get_status(now_s)
         status["airtime_s"] = round(status["airtime_s"] + self._modem.airtime_s, 2)
         return status | {"cell": {"mode": self._mode.value, "frequency": self._modem.frequency}}
+
+    def _get_live_parent(self, now_s: float) -> Neighbor | None:
+        """Return the parent in contention, unless it may be in a cell: routing is slow to give one up."""
+        router = self._parts.router
+        parent = router.neighbors.get_neighbor(router.parent)
+        if (
+            parent is None
+            or parent.heard_s < self._contention_start_s
+            or parent.miss_count >= _MISS_COUNT_MAX
+        ):
+            return None
+        return parent if now_s - parent.heard_s < _SILENT_INTERVAL_COUNT * parent.interval_s else None
+
+    @abstractmethod
+    def _can_answer(self, neighbor: int) -> bool:
+        """Return whether a frame from this node's cell can reach `neighbor`."""
 
     def _handle_frame_end(self, now_s: float) -> None:  # noqa: B027
         """Handle the end of a frame that `TunedModem.send_frame` has sent."""

@@ -23,6 +23,7 @@ _MISS_GUARD_S = 0.3
 _UNSYNCHRONIZED_GUARD_S = 1.5
 _BLOCK_COUNT = 4
 _MISS_COUNT_MAX = 5
+_UPDATE_BYTES = 60  # The time of a request for an update, with its preamble.
 _JOIN_TIMEOUT_S = 30.0
 _POLL_WAIT_MIN_S = 0.6  # A window that leaves less of the visit shows that no poll will follow.
 
@@ -38,7 +39,8 @@ class Visitor:
         self._end_s, self._polled_s = math.inf, -math.inf
         self.parent = self.miss_count = self._period_index = self.frequency = 0
         self._sequence = self._history = 0  # Of the polls, as in `ResponseHeader`.
-        self._has_sent_beacon = False
+        self._has_sent_beacon = self._has_sent_update = False
+        self._update_id = 0  # As for `UpdateOutbox.take_frame`.
         self._poll: PollHeader | None = None  # One that awaits its response.
         self._filter = OffsetFilter(1, 1, 0)
 
@@ -138,8 +140,7 @@ class Visitor:
     def handle_timer(self, now_s: float) -> bytes | None:
         """Send the response that is due, or end the visit."""
         if self._poll:
-            poll, self._poll = self._poll, None
-            return self._send_response(poll, now_s)
+            return self._send_update(self._poll, now_s) or self._send_response(self._poll, now_s)
         station = self._station
         if now_s >= self._join_s:  # A response that no poll has requested.
             self._join_s = math.inf
@@ -156,18 +157,36 @@ class Visitor:
         self.skip_past_visits(now_s - self._deadline_s)
         return None
 
-    def _send_response(self, poll: PollHeader, now_s: float) -> bytes:
+    def _send_update(self, poll: PollHeader, now_s: float) -> bytes | None:
+        """The frame takes its time from the grant. One that is longer delays the parent's next poll."""
         station = self._station
+        if self._has_sent_update:
+            return None
+        data, self._update_id = station.updates.take_frame(self.parent.__eq__, self._update_id, now_s)
+        if not data:
+            return None
+        station.modem.send_frame(data, now_s)
+        duration_s = station.timing.get_airtime_s(poll.grant_bytes) - station.timing.get_airtime_s(len(data))
+        self._poll = poll._replace(grant_bytes=station.timing.find_frame_bytes(duration_s))
+        self._has_sent_update = True
+        return data
+
+    def _send_response(self, poll: PollHeader, now_s: float) -> bytes:
+        station, self._poll = self._station, None
         beacon = station.router.create_beacon(now_s) if self.needs_beacon else None
         if measure_beacon_bytes(beacon) > poll.grant_bytes:
             beacon = None
         entries = [
             entry for entry in station.link.list_sendable_entries(now_s) if entry.next_hop == self.parent
         ]
-        selected, omitted = fill_frame(
-            station.list_candidates(entries, now_s), poll.grant_bytes - measure_beacon_bytes(beacon)
-        )
-        header = ResponseHeader(self.parent, poll.sequence, self._history, measure_bytes(omitted))
+        candidates = station.list_candidates(entries, now_s)
+        # One emergency may exceed the grant, because the parent's carrier sense then holds its next poll.
+        emergency_bytes = measure_bytes([item for item in candidates[:1] if item.entry.is_emergency])
+        limit_bytes = max(poll.grant_bytes - measure_beacon_bytes(beacon), emergency_bytes)
+        selected, omitted = fill_frame(candidates, limit_bytes)
+        # After an update, the backlog asks for another poll, which the answer can precede.
+        backlog_bytes = measure_bytes(omitted) + _UPDATE_BYTES * self._has_sent_update
+        header = ResponseHeader(self.parent, poll.sequence, self._history, backlog_bytes)
         data = station.seal_frame(header, selected, beacon, now_s)
         station.modem.send_frame(data, now_s)
         station.link.record_attempts(
@@ -176,7 +195,7 @@ class Visitor:
             lambda _: now_s + LINK_TIMEOUT_S,
             now_s,
         )
-        self._has_sent_beacon = beacon is not None
-        is_continuing = poll.may_continue and (poll.has_backlog or bool(omitted))
+        self._has_sent_beacon, self._has_sent_update = beacon is not None, False
+        is_continuing = poll.may_continue and (poll.has_backlog or backlog_bytes > 0)
         self._end_s = self._due_s + self._deadline_s if is_continuing else now_s
         return data
