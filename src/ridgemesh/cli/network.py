@@ -30,8 +30,19 @@ def _list_details(record: dict[str, Any]) -> list[str]:
     return details + [f"links: {', '.join(map(_format_link, record['links']))}"] * bool(record["links"])
 
 
+def _format_cell(cell: dict[str, Any]) -> str:
+    if cell["frequency"] is None:
+        return "contention"
+    utilization = (
+        "" if cell["utilization"] is None else f", {cell['utilization']:.0%} busy at the planned peak"
+    )
+    return f"cell on frequency {cell['frequency']}{utilization}"
+
+
 def _format_router(record: dict[str, Any]) -> str:
-    return escape_text("; ".join([f"{record['call_sign']}: {record['state']}", *_list_details(record)]))
+    details = [_format_cell(record["cell"])] if record.get("cell") else []
+    details += _list_details(record)
+    return escape_text("; ".join([f"{record['call_sign']}: {record['state']}", *details]))
 
 
 def _format_trace(trace: dict[str, Any]) -> str:

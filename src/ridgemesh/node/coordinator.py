@@ -196,7 +196,8 @@ class CoordinatorNode(BackboneEndpointNode):
     def list_health_records(self, now_s: float) -> list[dict[str, Any]]:
         if collector := self._health.refresh_table(now_s):
             self._channel.send_message(collector, MessageType.HEALTH, SNAPSHOT_REQUEST, now_s)
-        return self._health.table.list_records(now_s)
+        records, cells = self._health.table.list_records(now_s), self.planner.describe_cells(now_s)
+        return [record | {"cell": cells.get(record["call_sign"])} for record in records] if cells else records
 
     def start_trace(self, address: bytes, now_s: float) -> None:
         if not self._session.is_ready:

@@ -1,8 +1,9 @@
 """The survey, the plan and its withdrawal cross the simulated radio."""
 
 import pytest
-from support.simulation import create_chain, create_simulation
+from support.simulation import call_node, create_chain, create_simulation
 
+from ridgemesh.cli.network import _format_router
 from ridgemesh.messaging.model import MessageStatus
 from ridgemesh.node.planning import supervisor
 from ridgemesh.node.planning.messages import PlanOrder, encode_order
@@ -60,8 +61,13 @@ def get_planner(district):
 def test_load_starts_cells_from_reported_links(busy_district):
     relay0, relay1 = (node.node.radio.plan for node in busy_district.relays)
     assert (relay0.depth, relay1.depth, relay0.children[0]) == (1, 2, relay1.appointment)
-    cells = get_planner(busy_district).get_node_status()["cell_plan"]["cells"]
-    assert len({cell["frequency"] for cell in cells if cell["is_confirmed"]}) == 4
+    planner = get_planner(busy_district)
+    assert planner.get_node_status()["cell_plan"]["unconfirmed"] == []
+    records = {record["call_sign"]: record for record in call_node(planner, planner.node.list_health_records)}
+    assert len({record["cell"]["frequency"] for record in records.values()}) == 4
+    assert f"cell on frequency {relay0.frequency}, {relay0.utilization:.0%} busy" in _format_router(
+        records["relay0"]
+    )
     exchange_texts(busy_district, 2, 30)
     busy_district.assert_promises_kept()
 

@@ -117,7 +117,7 @@ def test_light_load_gets_no_plan_and_a_rise_gets_one_within_a_minute():
     district.advance_time(40)
     (effective_s,) = {share.effective_s for share in district.shares.values()}
     assert 0 <= MESH_TIME_OFFSET_S + district.now_s + START_NOTICE_S - effective_s < 40
-    assert [cell["is_confirmed"] for cell in district.get_status()["cells"]] == [True] * 4
+    assert len(district.shares) == 4 and district.get_status()["unconfirmed"] == []
 
 
 def test_only_the_lowest_coordinator_plans_and_a_steady_district_gets_no_further_order():
@@ -162,6 +162,7 @@ def test_unconfirmed_share_is_repeated_ever_more_slowly():
         district.orders.clear()
         district.advance_time(300)
         counts.append(len(district.orders))
+    assert district.get_status()["unconfirmed"] == [district.roster.get_call_sign(relay)]
     assert counts[0] >= 6 and 1 <= counts[1] <= 3
 
 
@@ -268,7 +269,7 @@ def test_relay_that_returns_from_a_long_outage_needs_no_revision():
     shares, relay = dict(district.shares), district.relays.pop()
     del district.shares[relay]
     district.advance_time(900)
-    assert len(district.get_status()["cells"]) == 1
+    assert list(district.planners[district.first].describe_cells(district.now_s)) == ["gateway0"]
     district.relays.append(relay)
     district.send_report(relay)
     district.advance_time(60)

@@ -12,7 +12,7 @@ from ridgemesh.core.ports import FREQUENCY_COUNT_MAX, RadioParameters
 from ridgemesh.crypto.roster import Role, Roster
 from ridgemesh.node.health.replicator import list_collectors
 from ridgemesh.node.health.report import ADDRESS
-from ridgemesh.node.planning.messages import REPORT_REQUEST, PlanOrder, encode_order
+from ridgemesh.node.planning.messages import NO_CELL, REPORT_REQUEST, PlanOrder, encode_order
 from ridgemesh.node.planning.reporter import TREE_REPORT_INTERVAL_S
 from ridgemesh.node.planning.table import SurveyTable
 from ridgemesh.radio.access.cells.plan import RelayPlan
@@ -189,18 +189,23 @@ class PlanSupervisor:
             "state": self.state,
             "load_per_hour": sum(self._table.list_loads_per_hour(now_s)),
             "unreported": [self._roster.get_call_sign(relay) for relay in gateways if relay not in links],
-            "cells": [
-                {
-                    "call_sign": self._roster.get_call_sign(relay),
-                    "parent": self._roster.get_call_sign(share.parent) if share.parent else None,
-                    "frequency": share.frequency,
-                    "utilization": round(share.utilization, 2),
-                    "is_confirmed": links[relay].version == share.version,
-                }
-                for relay, share in sorted(self.shares.items())
-                if relay in gateways and not share.is_withdrawal
+            "unconfirmed": [
+                self._roster.get_call_sign(relay)
+                for relay, share in self.shares.items()
+                if relay in gateways and links[relay].version != share.version
             ],
         }
+
+    def describe_cells(self, now_s: float) -> dict[str | None, dict[str, Any]]:
+        """Return each reachable relay's cell by call sign. Only the planner knows its `utilization`."""
+        cells = {}
+        for relay in self._table.list_gateways(now_s).keys() & self._table.links.keys():
+            frequency, share = self._table.links[relay].frequency, self.shares.get(relay)
+            cells[self._roster.get_call_sign(relay)] = {
+                "frequency": None if frequency == NO_CELL else frequency,
+                "utilization": round(share.utilization, 2) if share and not share.is_withdrawal else None,
+            }
+        return cells
 
 
 def _select_changed_trees(
