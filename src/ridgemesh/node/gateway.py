@@ -62,7 +62,9 @@ class GatewayNode(RouterNode):
 
     def create_radio(self, channel: PeerChannel, queue_region: Region, now_s: float) -> RadioNetwork:
         self._start_observations(now_s)
-        self.radio = self._create_radio(now_s, channel, queue_region, self._observe_sent_frame)
+        self.radio = self._create_radio(
+            now_s, channel, queue_region, self._retransmissions.observe_sent_packets
+        )
         return self.radio
 
     def answer_trace_request(self, coordinator: int, request: bytes, now_s: float) -> None:
@@ -163,9 +165,6 @@ class GatewayNode(RouterNode):
         if address == self.context.identity.address:
             return {"is_admitted": True, "reason": "This gateway's own address admits authenticated packets."}
         return explain_admission(self.boundary.whitelist, self._roster, address, now_s)
-
-    def _observe_sent_frame(self, frame: bytes, now_s: float) -> None:
-        self._retransmissions.observe_frame(frame, now_s)
 
     def _receive_packet(self, packet: Packet, now_s: float) -> bool:
         self._retransmissions.observe_outbound_packet(packet)

@@ -34,7 +34,7 @@ class RadioNode(Node):
         now_s: float,
         peers: PeerPort | None = None,
         queue_region: Region | None = None,
-        observe_sent_frame: Callable[[bytes, float], None] | None = None,
+        observe_sent_packets: Callable[[list[Packet], float], None] | None = None,
     ) -> RadioNetwork:
         context = self.context
         assert context.modem is not None
@@ -55,7 +55,7 @@ class RadioNode(Node):
             updates=self._radio_updates,
             peers=peers,
             queue_region=queue_region,
-            observe_sent_frame=observe_sent_frame,
+            observe_sent_packets=observe_sent_packets,
         )
         radio.set_district_keys(self.updater.list_district_keys())
         return radio

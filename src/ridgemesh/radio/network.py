@@ -43,6 +43,7 @@ from ridgemesh.radio.wire.frame import (
     ITEM_PAYLOAD_BYTES_MAX,
     PACKET_OVERHEAD_BYTES_MAX,
     can_encode_packet,
+    extract_packets,
     parse_frame,
 )
 from ridgemesh.radio.wire.proofs import parse_aggregate_proof
@@ -65,7 +66,7 @@ class RadioNetwork:
 
     `deliver_packet` gets each packet that leaves the radio network at this node, and returns False to
     leave it with the previous hop. A gateway reaches the other gateways' radios through `peers`.
-    `observe_sent_frame` gets each frame that is given to the modem, and may stop retries.
+    `observe_sent_packets` gets the packets of each of a gateway's frames, and may stop their retries.
     """
 
     def __init__(
@@ -84,7 +85,7 @@ class RadioNetwork:
         updates: UpdateDistributor | None = None,
         peers: PeerPort | None = None,
         queue_region: Region | None = None,
-        observe_sent_frame: Callable[[bytes, float], None] | None = None,
+        observe_sent_packets: Callable[[list[Packet], float], None] | None = None,
     ) -> None:
         if parameters.mtu_bytes < MTU_BYTES_MIN:
             raise InputError(f"mtu_bytes={parameters.mtu_bytes} is below the minimum of {MTU_BYTES_MIN}")
@@ -93,7 +94,7 @@ class RadioNetwork:
         )
         self._is_handheld = role is Role.HANDHELD
         self._deliver_upper_packet = deliver_packet
-        self._observe_frame = observe_sent_frame
+        self._observe_sent_packets = observe_sent_packets
         clock = self.clock = MeshClock(random, role, now_s)
         context = RadioContext(
             role, short_address, roster, parameters, clock, arena, random, compute_time_scale(parameters)
@@ -483,8 +484,8 @@ class RadioNetwork:
             self._follow_route(now_s)
         if (data := self._access.send_due_frame(now_s)) and self._context.role is Role.GATEWAY:
             self.is_starved = has_starved_reply(self._context, self._link, now_s)
-            if self._observe_frame:
-                self._observe_frame(data, now_s)
+            if self._observe_sent_packets:
+                self._observe_sent_packets(extract_packets(data), now_s)
 
     def list_neighbors(self, now_s: float) -> list[dict[str, Any]]:
         return [

@@ -8,7 +8,6 @@ from ridgemesh.core.ports import RadioParameters
 from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.gateway.forwarding.limiter import Limit, RateLimiter
 from ridgemesh.radio.fragments import split_fragment
-from ridgemesh.radio.wire.frame import extract_packets
 
 FRAME_OVERHEAD_BYTES = 16
 
@@ -47,9 +46,9 @@ class RetransmissionLimiter:
         self._stop_retries = stop_retries
         self._is_exempt = is_exempt
 
-    def observe_frame(self, frame: bytes, now_s: float) -> None:
-        """Charge the packets of the outgoing `frame`, and stop the retries that would not fit."""
-        for packet in filter(_is_unauthenticated, extract_packets(frame)):
+    def observe_sent_packets(self, packets: list[Packet], now_s: float) -> None:
+        """Charge the `packets` of an outgoing frame, and stop the retries that would not fit."""
+        for packet in filter(_is_unauthenticated, packets):
             if self._is_exempt(packet):
                 continue
             key = packet.destination.to_bytes(2)
