@@ -47,7 +47,7 @@ def run_with_driver(tmp_path, monkeypatch):
     """Return a function that calls `check_modem(modem, node, transmit_frame)` while a driver runs."""
     monkeypatch.setattr(lora_modem, "BOOT_DELAY_S", 0)
 
-    async def run_check(scheme, check_modem, options=LORA_OPTIONS):
+    async def run_check(scheme, check_modem, options=LORA_OPTIONS, **parameters):
         loop, driver, node = (
             asyncio.get_running_loop(),
             NodeDriver(Random(1), lambda event: None),
@@ -55,7 +55,7 @@ def run_with_driver(tmp_path, monkeypatch):
         )
         driver.start_node(node)
         address = parse_modem_address(f"{scheme}://{tmp_path}/tty?{options}")
-        modem = create_modem(address, RadioParameters(duty_cycle_percent=10), driver)
+        modem = create_modem(address, RadioParameters(duty_cycle_percent=10, **parameters), driver)
         task = asyncio.create_task(modem.maintain_connection())
 
         def transmit_frame(frame):
@@ -65,7 +65,7 @@ def run_with_driver(tmp_path, monkeypatch):
         await asyncio.wait_for(asyncio.to_thread(check_modem, modem, node, transmit_frame), TIMEOUT_S)
         assert task.cancel()
 
-    return lambda *arguments: asyncio.run(run_check(*arguments))
+    return lambda *arguments, **parameters: asyncio.run(run_check(*arguments, **parameters))
 
 
 def test_rnode_is_configured_and_again_after_its_reset(tmp_path, run_with_driver, monkeypatch):
@@ -375,6 +375,23 @@ def test_meshcore_without_a_battery_sensor_stays_connected(tmp_path, run_with_dr
     monkeypatch.setattr(meshcore, "_BATTERY_POLL_COUNT", 1)
     with MeshCore(tmp_path / "tty", {0x13: b"\xf1\x03"}) as device:
         run_with_driver("meshcore", check_modem)
+
+
+@pytest.mark.parametrize(("frequency_count", "expected_frequencies"), [(1, [[], []]), (4, [[0], [3]])])
+def test_kiss_modem_gets_its_frequency_on_each_connection(
+    tmp_path, run_with_driver, frequency_count, expected_frequencies
+):
+    def check_modem(modem, node, transmit_frame):
+        for expected in expected_frequencies:
+            with SerialTnc(tmp_path / "tty") as device:
+                wait_until(lambda: modem.is_connected)
+                transmit_frame(b"out")
+                wait_until(lambda device=device: (0, b"out") in device.commands)
+            assert [payload[0] for command, payload in device.commands if command == 0x2F] == expected
+            wait_until(lambda: not modem.is_connected)
+            modem.tune_frequency(frequency_count - 1)
+
+    run_with_driver("kiss+serial", check_modem, "", frequency_count=frequency_count)
 
 
 def test_status_shows_an_absent_or_unplugged_modem_and_hub(tmp_path, create_listener):

@@ -1,5 +1,6 @@
 """The SX126x driver in virtual time, through mocks of spidev and gpiod, against the emulated chip."""
 
+import asyncio
 import math
 import sys
 from contextlib import ExitStack
@@ -9,11 +10,16 @@ from unittest.mock import MagicMock
 
 import pytest
 from support.channel import Channel
+from support.processes import wait_until
 
+from ridgemesh.daemon.devices.factory import create_modem
 from ridgemesh.daemon.devices.sx126x import bus
 from ridgemesh.daemon.devices.sx126x.chip import Sx126xChip
 from ridgemesh.daemon.devices.sx126x.controller import AccessSettings, Sx126xController
-from ridgemesh.node.modem_settings import parse_modem_settings
+from ridgemesh.daemon.driver import NodeDriver
+from ridgemesh.node.base import Node
+from ridgemesh.node.modem_settings import TNC_PARAMETERS, parse_modem_settings
+from ridgemesh.testbed.cluster.channel_server import open_serial_channel
 from ridgemesh.testbed.sim.sx126x_chip import ChipMode, EmulatedSx126x
 
 TARGET = (
@@ -286,3 +292,39 @@ def test_emulated_chip_ignores_a_command_in_the_wrong_state(board, is_ready, com
     board.chip.wait(is_ready * 0.001)
     board.chip.transfer_bytes(bytes.fromhex(command))
     assert [expected_reason in violation for violation in board.chip.violations] == [True]
+
+
+def test_driver_restores_its_frequency_after_the_chip_has_restarted(tmp_path):
+    """The emulated chips have their own thread, because the driver blocks on each response."""
+
+    async def serve_chips():
+        with ExitStack() as resources:
+            addresses = open_serial_channel("sx126x", tmp_path, 2, 2, NoLossRandom(), resources)
+            await asyncio.to_thread(asyncio.run, run_drivers(addresses))
+
+    async def run_drivers(addresses):
+        driver, node = NodeDriver(Random(1), lambda event: None), MagicMock(wraps=Node())
+        driver.start_node(node)
+        sender, receiver = modems = [create_modem(address, TNC_PARAMETERS, driver) for address in addresses]
+        tasks = [asyncio.create_task(modem.maintain_connection()) for modem in modems]
+        for modem in modems:
+            modem.configure_access(255, 0, True)
+            modem.tune_frequency(1)
+        await asyncio.to_thread(wait_until, lambda: sender.is_connected and receiver.is_connected)
+        controller = sender._controller
+        controller._chip._bus.reset_chip()
+        sender.transmit_frame(b"lost")
+        await asyncio.to_thread(wait_until, lambda: sender._controller not in (None, controller))
+        sender.transmit_frame(b"sent")
+        await asyncio.to_thread(
+            wait_until, lambda: node.receive_radio_frame.called and node.handle_modem_ready.called
+        )
+        assert [call.args[:2] for call in node.receive_radio_frame.call_args_list] == [(b"sent", 20)]
+        assert all(task.cancel() for task in tasks)
+
+    asyncio.run(serve_chips())
+
+
+class NoLossRandom(Random):
+    def random(self):
+        return 0.5

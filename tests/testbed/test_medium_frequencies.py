@@ -1,5 +1,6 @@
 import pytest
 from support.channel import FRAME, OTHER_FRAME, Channel
+from support.simulation import create_simulation
 
 from ridgemesh.testbed.sim.fading import FadingParameters
 
@@ -107,6 +108,22 @@ def test_modem_that_cannot_retune_refuses(options):
     modem.tune_frequency(0)
     with pytest.raises(ValueError, match="cannot retune"):
         modem.tune_frequency(1)
+
+
+def test_trace_has_each_retune_and_the_frequency_of_each_frame():
+    simulation = create_simulation(radio={"frequency_count": 2})
+    modem = simulation.runner.medium.modems["handheld0"]
+    modem.tune_frequency(1)
+    modem.transmit_frame(FRAME)
+    simulation.advance_time(10)
+    simulation.apply_event("crash", node="handheld0", duration_s=1)
+    simulation.advance_time(2)
+    assert [(line["node"], line["frequency"]) for line in simulation.read_trace("tuned")] == [
+        ("handheld0", 1),
+        ("handheld0", 0),
+    ]
+    frequencies = {line["frame"]: line["frequency"] for line in simulation.read_trace("transmitted")}
+    assert (next(iter(frequencies.values())), frequencies[FRAME.hex()]) == (0, 1)
 
 
 @pytest.mark.parametrize("frequency", [-1, 3])

@@ -82,6 +82,7 @@ class KissModem(ModemDriver):
         self._writer: asyncio.StreamWriter | None = None
         self._access_commands = self._frequency_command = b""
         self._margin_db: float | None = None
+        self.tune_frequency(0)  # An earlier process may have left the modem on another one.
 
     def transmit_frame(self, frame: bytes) -> None:
         self._write_bytes(encode_kiss_frame(KissCommand.DATA, self._encapsulation.wrap_frame(frame)))
@@ -99,7 +100,7 @@ class KissModem(ModemDriver):
 
     def tune_frequency(self, frequency: int) -> None:
         self.parameters.check_frequency(frequency)
-        if frequency or self._frequency_command:  # A modem that never leaves frequency 0 gets no command.
+        if self.parameters.can_retune and self.parameters.frequency_count > 1:
             self._frequency_command = encode_kiss_frame(KissCommand.FREQUENCY, bytes([frequency]))
             self._write_bytes(self._frequency_command)
 
