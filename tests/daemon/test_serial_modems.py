@@ -133,21 +133,6 @@ def test_rnode_that_refuses_a_setting_gets_no_frame(tmp_path, run_with_driver, r
         run_with_driver("rnode", check_modem)
 
 
-def test_rnode_frame_has_left_when_the_reported_airtime_rises(tmp_path, run_with_driver):
-    def check_modem(modem, node, transmit_frame):
-        wait_until(lambda: modem.is_connected)
-        reports = [(500, 9, 0), (500, 9, 0), (900, 9, 1), (400, 9, 1), (300, 10, 2), (0, 10, 2)]
-        for index, (short_units, long_units, expected_count) in enumerate(reports, 1):
-            device.send_frames(
-                (0x25, short_units.to_bytes(2) + long_units.to_bytes(2) + bytes(7)), (0, b"in")
-            )
-            wait_until(lambda index=index: node.receive_radio_frame.call_count == index)
-            assert node.handle_modem_ready.call_count == expected_count
-
-    with RNode(tmp_path / "tty") as device:
-        run_with_driver("rnode", check_modem)
-
-
 def test_rnode_in_tnc_mode_applies_the_settings(tmp_path, run_with_driver):
     with RNode(tmp_path / "tty", is_tnc_mode=True) as device:
         run_with_driver("rnode", lambda modem, *_: wait_until(lambda: modem.is_connected))

@@ -89,7 +89,7 @@ def test_lora_latency_and_signal_reports(modem):
     end_s = channel.start_times_s["a"][0] + channel.medium.parameters.get_airtime_s(50)
     assert 0.015 <= channel.hosts["b"].arrival_times_s[0] - end_s <= 0.025
     assert (channel.hosts["b"].margins_db, channel.hosts["c"].margins_db) == ([12.25], [28])
-    assert channel.hosts["a"].ready_times_s == [end_s]
+    assert channel.hosts["a"].ready_times_s == ([end_s] if modem == "meshcore" else [])
 
 
 def test_meshcore_drops_a_second_frame_and_a_long_one():
@@ -134,19 +134,11 @@ def test_rnode_countdown_pauses_while_the_channel_is_busy(monkeypatch):
     assert channel.start_times_s["b"] == [pytest.approx(end_s + (2 + 7) * SLOT_S - 0.03)]
 
 
-@pytest.mark.parametrize(("second_start_s", "expected_ready_count"), [(10, 2), (15.5, 1), (20, 2)])
-def test_rnode_end_is_missed_if_as_much_airtime_ages_out(monkeypatch, second_start_s, expected_ready_count):
-    channel = Channel(modem="rnode")
-    monkeypatch.setattr(channel.medium.random, "randint", lambda *_: 2)
-    channel.transmit_frames((0, "a", bytes(254)), (second_start_s, "a", bytes(50)))
-    assert len(channel.hosts["a"].ready_times_s) == expected_ready_count
-
-
 def test_rnode_sends_its_whole_queue_back_to_back():
     channel = Channel(("a", "b", 20, 0), modem="rnode")
     channel.transmit_frames(*((0, "a", bytes(48)) for _ in range(201)))
     start_times_s = channel.start_times_s["a"]
-    assert (len(channel.hosts["b"].frames), len(channel.hosts["a"].ready_times_s)) == (200, 1)
+    assert len(channel.hosts["b"].frames) == 200
     assert start_times_s[-1] - start_times_s[0] == pytest.approx(199 * 80.25 * SYMBOL_S)
 
 

@@ -1,7 +1,6 @@
 """The RNode LoRa modem: KISS framing with its own commands.
 
-Its READY only answers a poll for room in its queue. The end of a burst shows instead as a report in which its
-own airtime has risen. Airtime that ages out meanwhile can hide that, so nodes miss some ends.
+Its READY only answers a poll for room in its queue, and says nothing of a frame's end, so nodes get none.
 """
 
 import asyncio
@@ -85,7 +84,7 @@ class RNodeModem(LoraModem):
     # Shares of the last hour's airtime, in the firmware's units.
     _used_units = 0  # As of the latest report, including what the firmware had lost.
     _lost_units, _lost_at_s = 0, -math.inf  # Missing from the firmware's history since its set-up.
-    _previous_airtimes: tuple[int, int] | None = None  # Short-term and long-term, on this connection.
+    _is_first_report = True
     _limit_units = 0
 
     def configure_access(self, persistence: int, slot_s: float, full_duplex: bool) -> None:
@@ -110,7 +109,7 @@ class RNodeModem(LoraModem):
         # While the radio is on, a device that was saved in TNC mode echoes settings without applying them.
         await self._exchange_commands(reader, writer, {RNodeCommand.RADIO_STATE: RADIO_OFF})
         # The node cannot see when queued frames leave, so the firmware applies the duty cycle too.
-        self._limit_units, self._previous_airtimes = self._compute_limit_units(self._used_units), None
+        self._limit_units, self._is_first_report = self._compute_limit_units(self._used_units), True
         writer.write(encode_kiss_frame(RNodeCommand.LONG_AIRTIME_LIMIT, self._limit_units.to_bytes(2)))
         requests = encode_rnode_settings(self._lora) | {RNodeCommand.RADIO_STATE: RADIO_ON}
         responses = await self._exchange_commands(reader, writer, requests)
@@ -129,16 +128,11 @@ class RNodeModem(LoraModem):
         percent = self.parameters.duty_cycle_percent
         return max(1, round(percent * _UNITS_PER_PERCENT) - lost_units * (percent < 100))  # 0 is no limit.
 
-    def _handle_airtime_report(self, short_units: int, long_units: int) -> None:
-        self._update_limit(long_units)
-        previous, self._previous_airtimes = self._previous_airtimes, (short_units, long_units)
-        if previous and (short_units > previous[0] or long_units > previous[1]):
-            self._driver.call_handler(self._driver.node.handle_modem_ready)
-
-    def _update_limit(self, reported_units: int) -> None:
+    def _handle_airtime_report(self, reported_units: int) -> None:
         """Switching the radio off clears an ESP32's history, so subtract that airtime over an hour."""
         now_s = get_uptime_s()
-        if self._previous_airtimes is None:
+        if self._is_first_report:
+            self._is_first_report = False
             self._lost_units, self._lost_at_s = max(0, self._used_units - reported_units), now_s
         lost_units = math.ceil(self._lost_units * max(0, 1 - (now_s - self._lost_at_s) / WINDOW_S))
         self._used_units = reported_units + lost_units
@@ -158,7 +152,7 @@ class RNodeModem(LoraModem):
         elif command == KissCommand.SIGNAL_REPORT and len(payload) == 1:
             self._margin_db = self._compute_margin_db(payload, self._rssi_dbm)
         elif command == RNodeCommand.CHANNEL_REPORT and len(payload) == _CHANNEL_REPORT_BYTES:
-            self._handle_airtime_report(int.from_bytes(payload[:2]), int.from_bytes(payload[2:4]))
+            self._handle_airtime_report(int.from_bytes(payload[2:4]))
         elif command == RNodeCommand.BATTERY and len(payload) == 2:
             self.readings["battery_percent"] = min(payload[1], 100)
         elif command == KissCommand.DATA:

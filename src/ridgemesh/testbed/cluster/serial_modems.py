@@ -114,11 +114,6 @@ class RNodeServer(SerialModemServer):
         self._is_radio_on = False
         super().power_on()
 
-    def handle_ready(self) -> None:
-        """Send two reports between which the short-term airtime rises. The values are arbitrary."""
-        for units in 0, 1:
-            self._write_bytes(encode_kiss_frame(RNodeCommand.CHANNEL_REPORT, units.to_bytes(2) + bytes(9)))
-
     def receive_frame(self, frame: bytes, margin_db: float | None) -> None:
         data = b""
         if margin_db is not None:

@@ -305,11 +305,8 @@ class SimulatedModem:
         self._apply_frequency(self._queue[0][1] if self._queue else self._selected_frequency)
         if self._queue:
             self._schedule_access(0)
-        if not self._medium.is_plain_tnc and self._is_end_reported():
+        if self.sends_ready and not self._medium.is_plain_tnc:
             self._host.handle_ready()
-
-    def _is_end_reported(self) -> bool:
-        return self.sends_ready
 
     def _finish_reception(self, frame: bytes, signal: Signal, margins_db: dict[str, float]) -> str:
         """Return the outcome. If `frame` is decoded, schedule its delivery and add to `margins_db`."""

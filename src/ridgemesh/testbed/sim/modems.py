@@ -21,8 +21,6 @@ from ridgemesh.testbed.sim.medium import MARGIN_TOLERANCE_DB, Medium, ModemHost,
 LORA_SETTINGS = LoraSettings(915_000_000, 125_000, SAFE_POWER_DBM, 10, 5)
 
 _MESHCORE_BUSY_TIMEOUT_FACTOR = 1.5  # Of the airtime of the longest frame.
-_RNODE_REPORT_INTERVAL_S = 1.0
-_RNODE_AIRTIME_RESOLUTION = 0.0001
 _TIME_TOLERANCE_S = 1e-9
 
 
@@ -66,6 +64,7 @@ class SimulatedRNodeModem(_SimulatedLoraModem):
     """The firmware's own CSMA, which ignores the host's settings, and then the whole queue back to back."""
 
     queue_frames_max = 200
+    sends_ready = False
 
     def __init__(self, medium: Medium, name: str) -> None:
         super().__init__(medium, name)
@@ -73,7 +72,6 @@ class SimulatedRNodeModem(_SimulatedLoraModem):
         self._backoff_s: float | None = None  # What remains of the random slots; None unless it is waiting.
         self._idle_since_s = 0.0
         self._burst_frame_count = 0  # The queued frames that follow the current one without a wait.
-        self._share_before_burst = 0.0
         self._airtime_intervals_s: deque[tuple[float, float]] = deque()
 
     def power_off(self) -> None:
@@ -97,22 +95,14 @@ class SimulatedRNodeModem(_SimulatedLoraModem):
             self._schedule_access(delay_s)
         else:
             self._backoff_s, self._burst_frame_count = None, len(self._queue) - 1
-            report_s = now_s - now_s % _RNODE_REPORT_INTERVAL_S
-            self._share_before_burst = self._measure_airtime_share(report_s)
             self._start_transmission(now_s)
-
-    def _is_end_reported(self) -> bool:
-        """The driver sees a burst end only if the short-term airtime is above that of the last report."""
-        rise = self._measure_airtime_share(self._scheduler.now_s) - self._share_before_burst
-        return not self._burst_frame_count and rise >= _RNODE_AIRTIME_RESOLUTION
 
     def _measure_airtime_share(self, now_s: float) -> float:
         since_s = now_s - CSMA_AIRTIME_WINDOW_S
         intervals_s = self._airtime_intervals_s
-        while intervals_s and intervals_s[0][1] <= since_s - _RNODE_REPORT_INTERVAL_S:
+        while intervals_s and intervals_s[0][1] <= since_s:
             intervals_s.popleft()
-        airtime_s = sum(max(0, end_s - max(start_s, since_s)) for start_s, end_s in intervals_s)
-        return airtime_s / CSMA_AIRTIME_WINDOW_S
+        return sum(end_s - max(start_s, since_s) for start_s, end_s in intervals_s) / CSMA_AIRTIME_WINDOW_S
 
     def _start_transmission(self, now_s: float) -> None:
         super()._start_transmission(now_s)
