@@ -26,6 +26,25 @@ One 100-byte frame is over 7% of 15 s, so the next frame waits 1.7-2.9 s instead
 The model restarts the two idle slots after each busy period and keeps the random count, as 802.11 does. The other reading,
 in which both pause, would give shorter waits.
 
+## The RNode's airtime report as READY
+
+The firmware reports its own airtime each second and after each burst, and that value rises only through a transmission. A rise is thus a safe signal of a frame's end.
+The model missed 2% of the ends, where as much airtime aged out of the 15 s window. The table has the on-time share of single simulated runs on one frequency, with `--field` and 20 measured minutes.
+
+| Seed and load | The estimate (kept) | The rise as READY | The rise ends the wait, but frames stay unconfirmed |
+| --- | --- | --- | --- |
+| 1103, 2,000/h | 76.1% | 73.1% | |
+| 1104, 2,000/h | 98.1% | 99.2% | 94.0% |
+| 1105, 2,000/h | 91.3% | 96.6% | 96.1% |
+| 1106, 2,000/h | 97.7% | 98.6% | 98.5% |
+| 1107, 2,000/h | 82.7% | 74.8% | 88.0% |
+| 1101, 6,000/h | 48.5% | 39.7% | 46.8% |
+| 1102, 6,000/h | 48.7% | 35.2%, and 5 violations | 40.7% |
+
+Two first runs with a perfect READY had gained 5 and 8 points, so the change looked certain. But READY also empties the list of unconfirmed frames, on which the deferral around a congested
+gateway rests. The commit "Take the end of an RNode's burst from its airtime reports" has the second column, and is reverted. The third won on three of six runs and lost under overload.
+The report now serves only the duty cycle. A congestion control for RNodes that does not rest on unconfirmed frames could make READY worthwhile.
+
 ## The duty cycle's default
 
 `provision` wrote `duty_cycle_percent = 100` into every configuration, so a default for an absent setting would have

@@ -25,3 +25,33 @@ and 5 symbols to detect a preamble. The emulated chip accepts settings only in s
 It shares no constant with the driver, but one reading lies behind both, so a misreading would pass every test.
 
 Semtech's formula showed that ours was 8 bits too long at SF5 and SF6.
+
+## Carrier sense
+
+Channel activity detection also finds a frame whose preamble was missed, but it leaves reception, and so loses a frame that is just starting. The interrupt flags cost nothing,
+but are blind to a frame that began during a transmission or another reception. The model has that blindness. To bound what activity detection could gain, it was also run with the ideal sense of rule 2.
+These are single simulated runs on one frequency, with `--field` at 3,500/h and 20 measured minutes; each cell has the on-time share and the collisions.
+
+| Seed | Flags (chosen) | Ideal sense | `meshcore`, whose model has the ideal sense |
+| --- | --- | --- | --- |
+| 1101 | 99.0%, 43,000 | 98.8%, 35,000 | 98.8%, 36,000 |
+| 1102 | 99.2%, 68,000 | 99.0%, 55,000 | 99.1%, 58,000 |
+| 1103 | 75.6%, 138,000 | 78.2%, 86,000 | 78.0%, 92,000 |
+
+Blindness adds a quarter or more to the collisions, but changes the result only in a district that has already collapsed. MeshCore senses by the same flags, so its model is optimistic by about as much.
+
+## How a process reaches the emulated chip
+
+| Option | Drawback |
+| --- | --- |
+| The chip inside the node's process | `ridgemesh run` would need a hook into the testbed. |
+| Each read of BUSY and each transfer as a round trip to the testbed | A retune would take a dozen round trips through a loaded event loop. |
+| Transfers on a pseudo-terminal, where only reads wait for an answer | Chosen. The server waits for BUSY, so only the tests in virtual time cover the driver's own wait. |
+
+On the emulated chip at 2 MHz, a retune takes 0.6 ms of transfers and waits. Between two processes on a loaded machine, `modem-check` had a median delay of 20 ms
+without a retune and 31 ms with one, against limits of 62 and 72 ms. That includes the model's own latency and retune time.
+
+## A check that can fail
+
+If both modems ignore every retune, all exchanges still succeed, on frequency 0. `modem-check` therefore also sends a reply that must not arrive.
+Its tests inject six faults, and each fails exactly the checks that it should.
