@@ -3,8 +3,9 @@
 from itertools import permutations
 
 import pytest
-from support.command import exchange_logs, list_log_bodies
+from support.command import create_command_district, exchange_logs, list_log_bodies, raise_alert
 from support.messaging import MemberNetwork
+from support.simulation import call_node
 
 from ridgemesh.crypto.roster import Role
 from ridgemesh.incident.sos import SOS_EXPIRY_S, SosService
@@ -146,3 +147,41 @@ def test_closure_that_schema_7_marked_as_lapsed_stays_lapsed():
     for _ in range(2):
         rig.teammate.restart_messenger()
         assert rig.list_states(rig.teammate) == ["open"]
+
+
+def test_handheld_reopens_an_sos_whose_acknowledgement_failed_and_polls_only_after_a_packet():
+    rig = AlertDistrict()
+    rig.sender.is_online = rig.sender.has_route = False
+    SosService(rig.teammate.messenger).acknowledge_alert(rig.notice_id, rig.now_s)
+    rig.now_s += SOS_EXPIRY_S
+    rig.advance_time(60)
+    assert rig.list_states(rig.teammate) == ["acknowledged"]
+    assert rig.teammate.messenger.get_timer() > rig.now_s + 60
+    rig.sender.has_route = True
+    rig.advance_time(200)
+    assert rig.list_states(rig.teammate) == ["open"]
+    rig.sender.is_online = True
+    SosService(rig.teammate.messenger).acknowledge_alert(rig.notice_id, rig.now_s)
+    SosService(rig.day.messenger).close_alert(rig.notice_id, rig.now_s)
+    assert rig.list_states(rig.teammate) == ["acknowledged"]
+    rig.advance_time(30)
+    assert rig.list_states(rig.teammate, rig.sender) == ["closed"] * 2
+
+
+def test_relayed_cancellation_is_sent_by_one_coordinator_once():
+    simulation = create_command_district(3, handheld_count=2)
+    sender = simulation.handhelds[0]
+    notice_id = raise_alert(simulation, sender)
+    notice = create_alert_notice(NoticeKind.SOS_CANCEL, notice_id, is_nearby_alerted=True)
+    call_node(
+        sender,
+        sender.node.messenger.send_notice,
+        [COMMAND_RECIPIENT],
+        notice,
+        expiry_s=600,
+        is_emergency=True,
+    )
+    simulation.advance_time(200)
+    for coordinator in simulation.coordinators:
+        copies = SosService(coordinator.node.messenger).list_notices(NoticeKind.SOS_CANCEL, notice_id)
+        assert [copy.content.text for copy in copies].count("SOS of handheld0") == 1

@@ -63,6 +63,7 @@ class IncidentMessenger(Messenger):
 
     def receive_member_packet(self, packet: Packet, now_s: float) -> None:
         super().receive_member_packet(packet, now_s)
+        self._monitor.handle_reception(now_s)
         if packet.kind == PacketKind.PROOF:
             self._handover.receive_proof(packet, now_s)
 
@@ -107,7 +108,7 @@ class IncidentMessenger(Messenger):
         self._sos_repeater.handle_submission(notice, now_s)
         if self._closures:
             self._closures.handle_submission(notice, now_s)
-        self._monitor.handle_submission(notice, now_s)
+        self._monitor.handle_submission(notice)
         if notice.kind in (NoticeKind.SOS_ACK, NoticeKind.SOS_CLOSE):
             # The resend is saved, and a person can still answer the present round.
             with suppress(StorageError, InputError, NotFoundError):

@@ -40,15 +40,18 @@ class SosMonitor:
         self._repeated_ids: dict[bytes, float] = {}  # Ended alerts that were repeated, with the timeout.
         self._is_waiting = False  # The last poll has left a task to its delay or to a lease.
         self._idle_revision: object = None  # Of the database and the roster, if that poll has left none.
-        self.timer_s = (
-            now_s if self._context.incident_log or list_unproven_answer_ids(self._store) else math.inf
-        )
+        self._has_unproven_answer = bool(list_unproven_answer_ids(self._store))
+        self.timer_s = now_s if self._context.incident_log or self._has_unproven_answer else math.inf
         with suppress(StorageError), take_lapsed_closures(self._store) as closures:
             for notice in map(get_notice, closures):
                 self._service.reopen_alert(notice.notice_id, get_notice_answer(notice), COMMAND_RECIPIENT)
 
-    def handle_submission(self, notice: Notice, now_s: float) -> None:
-        if notice.kind is NoticeKind.SOS_ACK:
+    def handle_submission(self, notice: Notice) -> None:
+        self._has_unproven_answer |= notice.kind is NoticeKind.SOS_ACK
+
+    def handle_reception(self, now_s: float) -> None:
+        """A handheld polls only after a packet, since nothing else shows that a sender is still there."""
+        if self._has_unproven_answer:
             self.timer_s = min(self.timer_s, now_s + _POLL_INTERVAL_S)
 
     def handle_repetition(self, notice_id: bytes, now_s: float) -> None:
@@ -67,21 +70,21 @@ class SosMonitor:
     def handle_timer(self, now_s: float) -> None:
         if now_s < self.timer_s:
             return
-        context, self.timer_s = self._context, now_s + _POLL_INTERVAL_S
+        context = self._context
+        self.timer_s = now_s + _POLL_INTERVAL_S if context.incident_log else math.inf
         revision = self._store.count_changes(), context.roster and context.roster.number
         if revision == self._idle_revision and not self._repeated_ids:
             return
         with suppress(StorageError):
             self._is_waiting = False
             notice_ids = list_unproven_answer_ids(self._store)
+            self._has_unproven_answer = bool(notice_ids)
             tasks = [(notice_id, self._reopen_alert) for notice_id in notice_ids]
             if context.incident_log:
                 oldest_s = context.clock.get_steady_s() - SOS_EXPIRY_S
                 relayable_ids = list_relayable_cancellation_ids(self._store, oldest_s)
                 tasks += [(notice_id, self._relay_cancellation) for notice_id in relayable_ids]
                 tasks += [(notice_id, self._repeat_end) for notice_id in self._repeated_ids]
-            elif not notice_ids:
-                self.timer_s = math.inf
             for notice_id, run_task in tasks:
                 with suppress(InputError, NotFoundError):  # This device is revoked, or lacks the SOS.
                     run_task(notice_id, now_s)

@@ -50,7 +50,7 @@ def read_alert_state(context: MessagingContext, notice_id: bytes, sender: bytes)
     answer_kinds = {get_record_answer(r).kind for h, r in records.items() if not _is_coordinator(context, h)}
     is_relayed = AlertField.CANCELLATION in command.fields
     # A coordinator has the sender's own cancellation, so a revoked peer's forged one hides no SOS from it.
-    accepts_relay = context.incident_log is None
+    accepts_relay = is_own or context.incident_log is None
     return AlertState(
         answer,
         answer if context.incident_log else own_answer,
