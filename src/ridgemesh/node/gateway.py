@@ -63,7 +63,10 @@ class GatewayNode(RouterNode):
     def create_radio(self, channel: PeerChannel, queue_region: Region, now_s: float) -> RadioNetwork:
         self._start_observations(now_s)
         self.radio = self._create_radio(
-            now_s, channel, queue_region, self._retransmissions.observe_sent_packets
+            now_s,
+            channel,
+            queue_region,
+            lambda packets, sent_s: self._retransmissions.observe_sent_packets(packets, sent_s),
         )
         return self.radio
 
