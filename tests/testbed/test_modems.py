@@ -107,6 +107,14 @@ def test_meshcore_transmits_on_a_channel_that_stays_busy(second_start_s, expecte
     assert channel.start_times_s["b"] == [pytest.approx(expected_start_s)]
 
 
+@pytest.mark.parametrize(("configured_at_s", "expected_start_s"), [(0.4, 0.5), (0.6, 288.25 * SYMBOL_S)])
+def test_meshcore_full_duplex_does_not_release_a_waiting_frame(configured_at_s, expected_start_s):
+    channel = Channel(("a", "b", 20, 0), modem="meshcore")
+    channel.scheduler.call_at(configured_at_s, channel.modems["b"].configure_access, 255, 0, True)
+    channel.transmit_frames((0, "a", bytes(255)), (0.5, "b", b"x"))
+    assert channel.start_times_s["b"] == [pytest.approx(expected_start_s)]
+
+
 @pytest.mark.parametrize(
     ("previous_frame_count", "expected_slot_count_min"), [(0, 2), (1, 17), (3, 32), (5, 47)]
 )

@@ -198,8 +198,11 @@ class SimulatedModem:
         if power_cycle_count == self._power_cycle_count:
             self._attempt_access(self._scheduler.now_s)
 
+    def _is_sense_skipped(self) -> bool:
+        return self.full_duplex
+
     def _attempt_access(self, now_s: float) -> None:
-        if not self.full_duplex and self._is_channel_busy(now_s):
+        if not self._is_sense_skipped() and self._is_channel_busy(now_s):
             self._is_deferring = True
         elif self._medium.random.random() * 256 < self.persistence + 1:
             self._start_transmission(now_s)

@@ -41,6 +41,16 @@ class SimulatedMeshCoreModem(_SimulatedLoraModem):
     def __init__(self, medium: Medium, name: str) -> None:
         super().__init__(medium, name)
         self._busy_deadline_s = math.inf
+        self._is_frame_full_duplex = False
+
+    def transmit_frame(self, frame: bytes) -> None:
+        if not self._queue:
+            self._is_frame_full_duplex = self.full_duplex
+        super().transmit_frame(frame)
+
+    def _is_sense_skipped(self) -> bool:
+        """The firmware reads the setting only when it accepts a frame."""
+        return self._is_frame_full_duplex
 
     def power_off(self) -> None:
         self._busy_deadline_s = math.inf
