@@ -1,6 +1,6 @@
 """Simulate a generated district at each load, and print where the time goes, pooled over the seeds.
 
-Exits 1 if a promise is broken.
+journal/where-the-time-goes.md has the results. Exits 1 if a promise is broken.
 """
 
 import json

@@ -76,6 +76,17 @@ def test_paused_coordinator_is_a_wait_on_the_backbone():
     assert group["phases"]["backbone"] * group["mean_s"] == pytest.approx(7, abs=1)
 
 
+def test_proof_for_a_handheld_that_has_moved_waits_at_its_former_gateway():
+    move = {
+        "at_s": 201.5,
+        "type": "set_links",
+        "node": "handheld0",
+        "links": [["handheld0", "gateway1", 20, 0]],
+    }
+    group = simulate_events(create_send("handheld0", "coordinator0"), move, duration_s=400)["up_to_p90"]
+    assert (get_largest(group, "causes"), get_largest(group, "nodes")) == ("other_gateway", "gateway0")
+
+
 def test_burst_waits_in_the_queue_of_its_sender():
     breakdown = simulate_events(
         *(create_send("handheld1", "command", text=f"{2**n}" * 9) for n in range(60, 66))

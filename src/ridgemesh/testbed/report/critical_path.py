@@ -284,10 +284,15 @@ class PathFinder:
 
         No outsider's packet is matched on the uplink, so such a crossing takes the backbone's latency.
         """
-        arrivals_s = [h.uplink_arrivals_s.get(first.sender) for h in (history, self._get_share(transit)) if h]
-        arrival_s = min(filter(None, arrivals_s), default=time_s + self._get_crossing_s(node, first.sender))
-        arrival_s = min(max(arrival_s, time_s), first.start_s)
-        self._add_crossing(transit, node, first.sender, time_s, arrival_s)
+        arrivals = [
+            (min(max(arrival_s, time_s), first.start_s), gateway)
+            for packet in filter(None, (history, self._get_share(transit)))
+            for gateway, arrival_s in packet.uplink_arrivals_s.items()
+        ] or [(min(time_s + self._get_crossing_s(node, first.sender), first.start_s), first.sender)]
+        first_arrival_s, first_gateway = min(arrivals)
+        arrival_s = min((s for s, gateway in arrivals if gateway == first.sender), default=first_arrival_s)
+        phase = self._add_crossing(transit, node, first_gateway, time_s, first_arrival_s)
+        transit.path.steps.append(Step(phase, first_gateway, "other_gateway", arrival_s - first_arrival_s))
         return arrival_s
 
     def _add_crossing(
