@@ -13,9 +13,11 @@ from typing import Any
 from ridgemesh.backbone.packet import BackbonePacket, Context
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.core.payloads import PREFIX_BYTES, LinkData, PathAnnounce
-from ridgemesh.core.radio_packet import Packet
+from ridgemesh.core.radio_packet import Packet, PacketKind
 from ridgemesh.crypto.roster import Role
+from ridgemesh.node.config import ROUTER_ROLES
 from ridgemesh.radio.wire.frame import extract_packets, parse_frame
+from ridgemesh.radio.wire.routing_items import parse_relay_report
 from ridgemesh.testbed.checker.aggregates import ShareIndex
 from ridgemesh.testbed.checker.context import CheckContext
 from ridgemesh.testbed.checker.decoding import (
@@ -154,9 +156,24 @@ class BoundaryChecker:
     def count_reply_outcomes(self) -> dict[str, int]:
         return self._replies.count_outcomes()
 
+    def _list_relays(self, frame: bytes) -> list[int]:
+        """Return the relays that the upward packets of `frame` name, as their first or in a report."""
+        addresses = []
+        for packet, _, is_upward, relay, _ in parse_frame(frame).hops:
+            addresses += [relay] * is_upward
+            if is_upward and packet.kind is PacketKind.ROUTING:
+                with suppress(MalformedPacketError):
+                    report = parse_relay_report(packet.payload)
+                    addresses += report.parent, *report.children
+        return [
+            address
+            for address in addresses
+            if self._context.district.roster.get_role(address) in ROUTER_ROLES
+        ]
+
     def _record_mentions(self, name: str, frame: bytes) -> None:
         gateway, received_payloads = self._gateways[name], self._replies.contacts.radio_payloads[name]
-        gateway.leaks.mentioned_short_addresses.add(parse_frame(frame).sender)
+        gateway.leaks.mentioned_short_addresses.update(self._list_relays(frame), [parse_frame(frame).sender])
         for item in extract_packets(frame):
             gateway.leaks.mentioned_short_addresses.update(list_local_addresses(item))
             received_payloads.add(item.payload)
