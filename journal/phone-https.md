@@ -8,7 +8,7 @@
 | A district root for all private addresses | Rejected: it could vouch for a searcher's home router. |
 | A root key in the district directory | Rejected: one more secret for backups and merges. It is derived from the authority's key, and signed deterministically, so that its fingerprint never changes. |
 | HTTPS on `console.listen` whenever a certificate exists | Rejected: it would break existing links, and a phone needs plain HTTP to fetch the root. |
-| **A root for 10.42.0.1 and `ridgemesh.internal`, and a second listener** | Built. OpenSSL refuses the root key's certificates for other names and addresses. |
+| **A root for 10.42.0.1 and `ridgemesh.internal`, and a second listener** | Built. OpenSSL refuses the root key's certificates for other names and addresses. So did Chromium with the root installed, for another name, in one manual check. |
 
 All hotspots share one address, so any handheld's certificate is valid at any other's. A name for each node avoids that, but needs a DNS server on each handheld. It is an option.
 

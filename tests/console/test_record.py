@@ -1,8 +1,11 @@
 """The incident's record."""
 
+import subprocess
+
 import pytest
 from playwright.sync_api import expect
-from support.browser import click_button, click_link
+from support.browser import PHONE, click_button, click_link
+from support.processes import reserve_port, start_command
 
 pytestmark = pytest.mark.browser
 
@@ -50,3 +53,38 @@ def test_every_tab_of_a_coordinator_fits(start_node, open_console, width, save_s
     assert page.locator("nav, nav a, #identity, #call-sign").evaluate_all(
         "elements => elements.every(element => element.scrollWidth <= element.clientWidth)"
     )
+
+
+def test_closing_an_incident_names_an_sos_that_has_not_ended(start_node, hub_port, open_console):
+    base, air_desk = (start_node(name, hub_port)[1] for name in ("Base", "Air Desk"))
+    page, questions = open_console(base), []
+    click_link(page, "Record")
+    click_link(page, "New incident")
+    page.get_by_label("Name").fill("Lost hiker")
+    click_button(page, "Open incident")
+    air_desk.send_sos({})
+    expect(page.locator(".alarm")).to_have_count(1)
+    page.once("dialog", lambda dialog: (questions.append(dialog.message), dialog.dismiss()))
+    click_button(page, "Close incident")
+    assert questions == ["The SOS of Air Desk has not ended.\nClose Lost hiker for all coordinators?"]
+
+
+def test_assignments_from_a_partition_are_shown_as_a_conflict_until_the_team_is_saved(
+    start_node, open_console, save_screenshot
+):
+    with reserve_port() as port:
+        base, air_desk = (start_node(name, port)[1] for name in ("Base", "Air Desk"))
+        for client, assignment in (air_desk, "East ridge"), (base, "West gully"):
+            client.save_team({"name": "Hasty", "members": ["Team 1"], "assignment": assignment})
+        with start_command("hub", "--listen", f"127.0.0.1:{port}", stderr=subprocess.DEVNULL):
+            page = open_console(base, PHONE)
+            click_link(page, "Teams")
+            card = page.locator("details", has_text="West gully")
+            expect(card).to_contain_text("Not in force, from Air Desk: East ridge")
+            expect(card).to_contain_text("Conflicting orders")
+            save_screenshot(page, "team-conflict")
+            card.locator("summary").click()
+            click_link(page, "Change members or assignment")
+            click_button(page, "Save and send")
+            expect(card).to_be_visible()
+            expect(card).not_to_contain_text("Conflicting orders")

@@ -16,7 +16,7 @@ from ridgemesh.node.layout import NodeLayout
 
 pytestmark = pytest.mark.slow
 
-CHANGELOG_PATH = Path(__file__).parents[2] / "CHANGELOG.md"
+UPGRADE_PATHS = [Path(__file__).parents[2] / name for name in ("CHANGELOG.md", "docs/guide/upgrading.md")]
 PAGE_BYTES = 4096
 
 
@@ -110,7 +110,7 @@ def test_callout_after_a_revocation_among_600_handhelds_is_shown_within_three_mi
 
 
 def test_changelog_names_the_changes_that_programs_and_old_settings_meet(district):
-    changelog = " ".join(CHANGELOG_PATH.read_text().split())
+    changelog = " ".join(word for path in UPGRADE_PATHS for word in path.read_text().split())
     district.start_nodes("north", "alpha1", "day", "night")
     assert len(district.post("alpha1", "/sos")["deliveries"]) == 1
     assert re.search(r"`deliveries`[^.]*one row", changelog)

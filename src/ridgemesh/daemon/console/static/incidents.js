@@ -1,5 +1,6 @@
 // The Record view: a coordinator opens and closes incidents, and searches and downloads their timelines.
 
+import { hasAlertEnded } from "./alerts.js";
 import { getJson, postJson, requestRefresh, sendRequest } from "./api.js";
 import { formatCoordinates } from "./coordinates.js";
 import {
@@ -14,7 +15,7 @@ import {
   renderList,
 } from "./dom.js";
 import { Draft } from "./drafts.js";
-import { formatTime } from "./format.js";
+import { formatName, formatTime } from "./format.js";
 
 const PAGE_SIZE = 200;
 const UPDATE_INTERVAL_MIN_MS = 3000;
@@ -85,7 +86,14 @@ async function downloadFile(path, fileName) {
   setTimeout(() => URL.revokeObjectURL(href), 60_000);
 }
 
-function createTimeline(incidentId) {
+function listOpenItems({ alerts, teams }) {
+  return [
+    ...alerts.filter((alert) => !hasAlertEnded(alert)).map((alert) => `The SOS of ${formatName(alert)} has not ended.`),
+    ...teams.filter((team) => team.state === "overdue").map((team) => `${team.name} is overdue.`),
+  ];
+}
+
+function createTimeline(incidentId, state) {
   const path = `/incidents/${incidentId}`;
   let pageCount = 1;
   let loadedKey = null;
@@ -102,7 +110,8 @@ function createTimeline(incidentId) {
 
   function createSummary(incident) {
     const closeIncident = () =>
-      confirm(`Close ${incident.name} for all coordinators?`) && postJson(`${path}/close`);
+      confirm([...listOpenItems(state), `Close ${incident.name} for all coordinators?`].join("\n")) &&
+      postJson(`${path}/close`);
     const getFileStem = () => incident.name + (search.value ? ` (only matches of ${search.value})` : "");
     const createDownloadButton = (label, format) =>
       createButton("button", label, () =>
@@ -177,7 +186,7 @@ function createTimeline(incidentId) {
   };
 }
 
-export function createView(selection) {
+export function createView(selection, state) {
   const createIncidentRow = (incident) =>
     createElement(
       "a.row",
@@ -186,7 +195,7 @@ export function createView(selection) {
       createElement("small", {}, describePeriod(incident)),
     );
   const list = createElement("div", { "data-empty": "No incident has been opened." });
-  const detail = selection && selection !== "new" ? createTimeline(selection) : createOpeningForm();
+  const detail = selection && selection !== "new" ? createTimeline(selection, state) : createOpeningForm();
   return {
     elements: createPanes(
       createElement("a.button.primary", { href: "#incidents/new" }, "New incident"),

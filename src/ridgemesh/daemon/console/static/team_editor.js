@@ -71,7 +71,7 @@ export function createTeamEditor(team, state) {
 
   async function submitChange(path, body) {
     await draft.postRequest(path, { name: name.value, ...body });
-    location.hash = "teams";
+    if (form.isConnected) location.hash = "teams"; // The user may have left during a slow request.
   }
 
   /** Apply only this form's edits, because another coordinator may have changed the team since it opened. */

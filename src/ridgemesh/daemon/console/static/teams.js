@@ -48,6 +48,7 @@ function createMemberRow(member) {
       member.has_sos && createChip("danger", "SOS"),
       member.state === "overdue" && createChip("warning", "Silent"),
       assignmentChip && createChip(...assignmentChip),
+      ...member.concurrent_teams.map((name) => createChip("danger", `Also ordered to ${name || "its usual team"}`)),
     ),
   );
 }
@@ -57,12 +58,16 @@ function createSummary(team) {
   const untoldCount = team.members.filter((member) => member.assignment_status in ASSIGNMENT_CHIPS).length;
   const sosNames = team.members.filter((member) => member.has_sos).map((member) => member.call_sign);
   const count = team.member_count + Boolean(team.ownCallSign); // The node counts only the others.
+  const hasConflict = team.concurrent_assignments.length || team.members.some((m) => m.concurrent_teams.length);
   const memberCount = `${count} member${count === 1 ? "" : "s"}`;
   return createElement(
     "summary",
     {},
     createLine(createElement("h2", {}, team.name), createChip(tone, label)),
     createElement("p.text", {}, team.assignment),
+    ...team.concurrent_assignments.map(({ assignment, sent_by: author }) =>
+      createElement("p.text", {}, `Not in force, from ${author ?? "another coordinator"}: ${assignment}`),
+    ),
     createElement("small", {}, ...describeContact(team), ` · ${memberCount} ›`),
     createElement(
       "div.line.wrap.notes",
@@ -71,6 +76,7 @@ function createSummary(team) {
       team.state === "active" &&
         team.overdue_member_count &&
         createChip("warning", `${team.overdue_member_count} silent`),
+      hasConflict && createChip("danger", "Conflicting orders: save the team to settle them"),
       untoldCount && createChip("warning", `${untoldCount} not told yet`),
     ),
   );
