@@ -17,6 +17,7 @@ from ridgemesh.radio.wire.cell_headers import (
     PollHeader,
     ResponseHeader,
     SlotHeader,
+    UnsolicitedHeader,
     create_slot_id,
 )
 from ridgemesh.radio.wire.frame import (
@@ -35,7 +36,7 @@ TAG = b"\1\2\3\4"
 unicast_addresses = addresses.filter(lambda address: address != NEARBY_ADDRESS)
 byte_values, nibbles = st.integers(0, 255), st.integers(0, 15)
 prices = byte_values.map(lambda code: (code / 40) ** 2)
-backlogs = draw_multiple(cell_headers.BACKLOG_STEP_BYTES, 0, 255)
+backlogs = draw_multiple(cell_headers.BACKLOG_STEP_BYTES, 0, 254)
 HEADERS = {
     "cell": st.builds(
         CellHeader,
@@ -61,6 +62,7 @@ HEADERS = {
         grant_bytes=backlogs,
     ),
     "response": st.builds(ResponseHeader, unicast_addresses, nibbles, nibbles, backlogs),
+    "unsolicited": st.builds(UnsolicitedHeader, unicast_addresses, st.booleans(), nibbles),
     "announcement": st.builds(
         CellAnnouncement, prices, nibbles, st.integers(0, cell_headers.DELAY_MAX_S), st.booleans()
     ),
@@ -79,7 +81,7 @@ HEADERS = {
 
 def draw_hop(draw, sender, header):
     member, peer, relay = draw(unicast_addresses), draw(unicast_addresses), draw(addresses)
-    is_upward = isinstance(header, SlotHeader | ResponseHeader)
+    is_upward = getattr(header, "is_upward", isinstance(header, SlotHeader | ResponseHeader))
     next_hop = header[0]
     if isinstance(header, SlotHeader):
         member, relay = sender, next_hop

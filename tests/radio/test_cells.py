@@ -1,5 +1,7 @@
 """Scheduled cells on the modelled medium, without the layers above the radio."""
 
+from collections import Counter
+
 import pytest
 from support.cells import (
     NOTICE_S,
@@ -93,6 +95,19 @@ def test_emergency_overtakes_a_backlog():
     mesh["h3"].send_payload(UPLINK_ADDRESS, b"emergency", is_emergency=True)
     mesh.advance_time(3.5 * PERIOD_S)
     assert b"emergency" in mesh["g0"].list_payloads() and len(mesh["g0"].list_payloads()) < 15
+
+
+def test_emergency_does_not_wait_for_the_appointments():
+    mesh = create_chain_mesh(loss=0)
+    prompt_counts = Counter()
+    for is_emergency in [False, True] * 10:
+        payload = mesh.random.randbytes(30)
+        mesh["h3"].send_payload(UPLINK_ADDRESS, payload, is_emergency)
+        mesh.advance_time(PERIOD_S)
+        prompt_counts[is_emergency] += payload in mesh["g0"].list_payloads()
+        mesh.advance_time(mesh.random.uniform(2, 3) * PERIOD_S)
+    assert prompt_counts[False] <= 2 and prompt_counts[True] >= 6
+    assert len(mesh["g0"].list_payloads()) == 20
 
 
 def test_handheld_that_misses_its_proof_asks_for_it():

@@ -35,7 +35,7 @@ GRANT_BYTES_MAX = 511
 REQUEST_SIZES_BYTES = (*range(0, 160, 4), *range(160, 352, 8))
 REQUEST_BYTES_MAX = REQUEST_SIZES_BYTES[-1]
 BACKLOG_STEP_BYTES = 2
-BACKLOG_BYTES_MAX = 255 * BACKLOG_STEP_BYTES
+BACKLOG_BYTES_MAX = 254 * BACKLOG_STEP_BYTES
 
 _CELL = struct.Struct(">BBBH")  # sequence, timestamp, price, window
 _GRANT_SIZE_BITS = 9
@@ -45,6 +45,7 @@ _POLL = struct.Struct(
 _RESPONSE = struct.Struct(">BB")  # sequence and history, backlog
 _ANNOUNCEMENT = struct.Struct(">BH")  # price, frequency and delay
 _PERIOD_MIN_S = 1.0
+_UNSOLICITED_CODE = 255  # As the backlog of a response.
 _PRICE_SCALE = 40  # Of the square root, which keeps low prices exact.
 _RETRY_FLAG, _REQUEST_FLAG = 1, 2  # In a slot's type.
 _EMERGENCY_FLAG, _INQUIRY_FLAG = 0x80, 0x40  # In its request.
@@ -97,6 +98,14 @@ class ResponseHeader(NamedTuple):
     backlog_bytes: int
 
 
+class UnsolicitedHeader(NamedTuple):
+    """Outside any visit, a relay sends emergencies to `neighbor`, or asks it for an appointment."""
+
+    neighbor: int
+    is_upward: bool
+    frequency: int  # The sender's home frequency.
+
+
 class CellAnnouncement(NamedTuple):
     """In `delay_s`, the sender opens its cell on `frequency`, or returns to contention."""
 
@@ -118,7 +127,7 @@ class SlotHeader(NamedTuple):
     inquiry_age_s: int = 0  # If not 0, it has missed a proof that is at most this old.
 
 
-RelayHeader = CellHeader | PollHeader | ResponseHeader | CellAnnouncement
+RelayHeader = CellHeader | PollHeader | ResponseHeader | UnsolicitedHeader | CellAnnouncement
 
 
 def _encode_price(price: float) -> int:
@@ -146,6 +155,9 @@ def encode_relay_header(header: RelayHeader) -> tuple[int, bytes]:
     if isinstance(header, CellAnnouncement):
         start = (header.frequency << 1 | header.is_withdrawal) << 11 | header.delay_s
         return HeaderType.ANNOUNCEMENT, _ANNOUNCEMENT.pack(_encode_price(header.price), start)
+    if isinstance(header, UnsolicitedHeader):
+        fields = _RESPONSE.pack(header.is_upward << 4 | header.frequency, _UNSOLICITED_CODE)
+        return HeaderType.RESPONSE, encode_compact_address(header.neighbor) + fields
     feedback = header.sequence << POLL_HISTORY_COUNT | header.history
     if isinstance(header, ResponseHeader):
         fields = _RESPONSE.pack(feedback, _encode_backlog(header.backlog_bytes))
@@ -185,6 +197,8 @@ def parse_relay_header(header_type: int, body: bytes, offset: int) -> tuple[Rela
     neighbor, offset = parse_compact_address(body, offset)
     sequence, history = divmod(body[offset], 1 << POLL_HISTORY_COUNT)
     if header_type == HeaderType.RESPONSE:
+        if body[offset + 1] == _UNSOLICITED_CODE:
+            return UnsolicitedHeader(neighbor, bool(sequence & 1), history), offset + _RESPONSE.size
         backlog_bytes = body[offset + 1] * BACKLOG_STEP_BYTES
         return ResponseHeader(neighbor, sequence, history, backlog_bytes), offset + _RESPONSE.size
     _, price, grant, period, flags = _POLL.unpack_from(body, offset)

@@ -18,6 +18,7 @@ from ridgemesh.radio.wire.cell_headers import (
     RelayHeader,
     ResponseHeader,
     SlotHeader,
+    UnsolicitedHeader,
     create_slot_id,
     encode_relay_header,
     encode_slot_header,
@@ -283,6 +284,8 @@ def _parse_scheduled_body(body: bytes, frame_id: bytes) -> Frame:
         return _parse_items(frame, body, offset, header.child, _DOWNWARD)
     if isinstance(header, ResponseHeader):
         return _parse_items(frame, body, offset, header.parent, _UPWARD)
+    if isinstance(header, UnsolicitedHeader):
+        return _parse_items(frame, body, offset, header.neighbor, _UPWARD if header.is_upward else _DOWNWARD)
     return _parse_items(frame, body, offset, 0, _TO_CELL)
 
 

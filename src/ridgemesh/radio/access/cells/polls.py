@@ -56,6 +56,7 @@ class _Child(NamedTuple):
     miss_count: int = 0
     needs_beacon: bool = True
     update_id: int = 0  # As for `UpdateOutbox.take_frame`.
+    frequency: int = -1  # Its home frequency, once it has stated that.
 
 
 def compute_joined_deadline_s(period_s: float) -> float:
@@ -79,7 +80,7 @@ class Poller:
     def __init__(self, station: Station) -> None:
         self._station = station
         self._children = AddressTable(
-            station.context.arena, "cell_children", CHILD_COUNT_MAX, "eeIHeHBBB?B", _Child
+            station.context.arena, "cell_children", CHILD_COUNT_MAX, "eeIHeHBBB?Bb", _Child
         )
         self.child = 0
         self.timer_s = math.inf
@@ -127,6 +128,15 @@ class Poller:
             child = _Child(address, (start_s + gap_s / 2) % period_s, compute_joined_deadline_s(period_s), 0)
         period_index = self._find_period_index(child, elapsed_s)
         self._children.put_record(child._replace(period_index=period_index, miss_count=0, needs_beacon=True))
+
+    def get_child_frequency(self, address: int) -> int:
+        """Return -1 if it is unknown."""
+        child = self._children.get_record(address)
+        return child.frequency if child else -1
+
+    def set_child_frequency(self, address: int, frequency: int) -> None:
+        if child := self._children.get_record(address):
+            self._children.put_record(child._replace(frequency=frequency))
 
     def request_beacons(self) -> None:
         for child in self._children:

@@ -2,6 +2,7 @@
 
 import math
 
+from ridgemesh.radio.access.cells.early_copies import list_due_emergencies, send_early_copy
 from ridgemesh.radio.access.cells.packets import fill_frame
 from ridgemesh.radio.access.cells.plan import RelayPlan
 from ridgemesh.radio.access.cells.polls import Poller
@@ -16,12 +17,14 @@ from ridgemesh.radio.wire.cell_headers import (
     PollHeader,
     ResponseHeader,
     SlotHeader,
+    UnsolicitedHeader,
 )
 from ridgemesh.radio.wire.frame import Frame, get_frame_id
 
 # After so many periods without a cell frame, or of a packet's or request's wait, the children wait instead.
 _STARVED_PERIOD_COUNT = 1.4
 _FORCED_WINDOW_S = 3.6
+_EARLY_COPY_S = 1.5  # An early copy must not delay a visit.
 _AVAILABLE_PERIOD_COUNT_MAX = 1.2  # Of one cell frame with its grants.
 # A relay without an appointment here uses contention on this frequency, and answers within these times.
 _GUEST_FRAME_BYTES = 140
@@ -35,6 +38,7 @@ class RelaySchedule:
         self._poller, self._cell = Poller(station), CellServer(station)
         self.visitor = Visitor(station)
         self.frequency = self._update_id = 0
+        self._emergency_due_s = math.inf  # When a new emergency may interrupt the random access slots.
         self.has_started = False
         self._announcement: CellAnnouncement | None = None  # It precedes the next cell frame.
         self._announced_s = 0.0
@@ -63,7 +67,7 @@ class RelaySchedule:
     def get_timer(self) -> float:
         if self.visitor.is_visiting:
             return self.visitor.timer_s
-        return self._poller.timer_s if self._poller.child else self._idle_end_s
+        return self._poller.timer_s if self._poller.child else min(self._idle_end_s, self._emergency_due_s)
 
     def handle_frame_end(self, now_s: float) -> None:
         self._poller.handle_frame_end(now_s)
@@ -72,16 +76,30 @@ class RelaySchedule:
         """Call this only while the modem is free."""
         visitor, poller = self.visitor, self._poller
         if visitor.is_visiting:
-            data = visitor.handle_timer(now_s)
+            data = visitor.handle_timer(self.frequency, now_s)
             if not visitor.is_visiting:
                 self._station.modem.change_frequency(self.frequency, now_s)
             return data
         if poller.child:
             return poller.handle_timer(visitor.origin_s, visitor.departure_s, now_s)
         if now_s >= visitor.departure_s:
+            self._idle_end_s = now_s
             visitor.start_visit(now_s)
             return None
+        self._emergency_due_s = math.inf
+        if (data := self._send_early_copy(now_s)) or now_s < self._idle_end_s:
+            return data
         return self._start_activity(now_s)
+
+    def _send_early_copy(self, now_s: float) -> bytes | None:
+        visitor, entries = self.visitor, list_due_emergencies(self._station, now_s)
+        for next_hop in dict.fromkeys(entry.next_hop for entry in entries):
+            is_parent = next_hop == visitor.parent != 0
+            frequency = visitor.frequency if is_parent else self._poller.get_child_frequency(next_hop)
+            if frequency >= 0 and now_s + _EARLY_COPY_S < visitor.departure_s:
+                entries = [entry for entry in entries if entry.next_hop == next_hop]
+                return send_early_copy(self._station, entries, frequency, now_s)
+        return None
 
     def _start_activity(self, now_s: float) -> bytes | None:
         station, cell, departure_s = self._station, self._cell, self.visitor.departure_s
@@ -155,19 +173,29 @@ class RelaySchedule:
 
     def receive_frame(self, frame: Frame, frame_bytes: int, margin_db: float | None, now_s: float) -> None:
         header, own_address, visitor = frame.header, self._station.context.own_address, self.visitor
+        if any(hop.packet.is_emergency and hop.next_hop == own_address for hop in frame.hops):
+            self._emergency_due_s = max(now_s, self._cell.grants_end_s)
         if isinstance(header, SlotHeader):
             if header.relay == own_address:
                 self._cell.receive_slot(frame, header, margin_db, now_s)
         elif isinstance(header, ResponseHeader):
-            if header.parent != own_address:
-                return
-            if self._poller.has_child(frame.sender):
+            if header.parent == own_address and self._poller.has_child(frame.sender):
                 self._poller.receive_response(frame, header, frame_bytes, now_s)
-            elif frame.sender != visitor.parent and frame.sender != self._poller.child:
-                self._poller.add_child(frame.sender, visitor.offset_s, now_s - visitor.origin_s)
+        elif isinstance(header, UnsolicitedHeader):
+            if header.neighbor == own_address:
+                self._receive_unsolicited_frame(frame, header, now_s)
         elif frame.sender == self.visitor.parent:
             if isinstance(header, PollHeader) and header.child == own_address:
                 if visitor.receive_poll(frame, header, frame_bytes, now_s):
                     self._poller.restart_periods(visitor.period_s, now_s - visitor.origin_s)
             elif isinstance(header, CellHeader):
                 self.visitor.receive_cell_frame(header, now_s)
+
+    def _receive_unsolicited_frame(self, frame: Frame, header: UnsolicitedHeader, now_s: float) -> None:
+        station, poller, visitor = self._station, self._poller, self.visitor
+        if header.is_upward and not self.is_linked(frame.sender) and frame.sender != poller.child:
+            poller.add_child(frame.sender, visitor.offset_s, now_s - visitor.origin_s)
+        if header.frequency < station.context.parameters.frequency_count:
+            poller.set_child_frequency(frame.sender, header.frequency)
+        if poller.has_child(frame.sender) if header.is_upward else frame.sender == visitor.parent:
+            station.accept_hops(frame, now_s)

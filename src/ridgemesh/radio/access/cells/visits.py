@@ -13,7 +13,13 @@ from ridgemesh.radio.access.cells.polls import (
 )
 from ridgemesh.radio.access.cells.station import Station, measure_beacon_bytes
 from ridgemesh.radio.access.cells.timing import OffsetFilter
-from ridgemesh.radio.wire.cell_headers import POLL_SEQUENCE_MODULUS, CellHeader, PollHeader, ResponseHeader
+from ridgemesh.radio.wire.cell_headers import (
+    POLL_SEQUENCE_MODULUS,
+    CellHeader,
+    PollHeader,
+    ResponseHeader,
+    UnsolicitedHeader,
+)
 from ridgemesh.radio.wire.frame import Frame
 
 _GUARD_S = 0.07
@@ -137,14 +143,14 @@ class Visitor:
         self.miss_count = 0
         return has_restarted
 
-    def handle_timer(self, now_s: float) -> bytes | None:
+    def handle_timer(self, home_frequency: int, now_s: float) -> bytes | None:
         """Send the response that is due, or end the visit."""
         if self._poll:
             return self._send_update(self._poll, now_s) or self._send_response(self._poll, now_s)
         station = self._station
-        if now_s >= self._join_s:  # A response that no poll has requested.
+        if now_s >= self._join_s:
             self._join_s = math.inf
-            data = station.seal_frame(ResponseHeader(self.parent, self._sequence, 0, 0), (), None, now_s)
+            data = station.seal_frame(UnsolicitedHeader(self.parent, True, home_frequency), (), None, now_s)
             station.modem.send_frame(data, now_s, senses_carrier=True)
             return data
         duration_s = now_s - self._started_s + station.timing.retune_s

@@ -113,7 +113,7 @@ class CellServer:
             arena, "cell_weak_handhelds", _WEAK_HANDHELD_COUNT, "?", _WeakHandheld
         )
         self._sequence = 0
-        self.sent_s = self.window_end_s = -math.inf
+        self.sent_s = self.grants_end_s = self.window_end_s = -math.inf
 
     def measure_wait_s(self, entries: list[QueueEntry], now_s: float) -> float:
         """Return how long the oldest request, or the oldest of `entries`, has waited for its first turn."""
@@ -269,7 +269,7 @@ class CellServer:
         airtime_s, granted_s = timing.get_airtime_s(size_bytes), timing.compute_grants_s(header.grants)
         access_s = header.slot_count * timing.compute_slot_s(header.slot_payload_bytes)
         grants_end_s = now_s + airtime_s + timing.turnaround_s + granted_s
-        self.sent_s, self.window_end_s = now_s, grants_end_s + access_s
+        self.sent_s, self.grants_end_s, self.window_end_s = now_s, grants_end_s, grants_end_s + access_s
         link.feedback.record_frame()
         granted_handhelds = {grant.handheld for grant in header.grants}
         for item in selected:
