@@ -132,6 +132,8 @@ class Endpoint:
     def congestion_level(self):
         return 0
 
+    answer_window_share = 1.0
+
     @property
     def busy_share(self):
         return 0

@@ -25,6 +25,10 @@ class PacketNetwork(Protocol):
     def busy_share(self) -> float:
         """The recent share of time in which the channel was in use."""
 
+    @property
+    def answer_window_share(self) -> float:
+        """The share of a broadcast's proof window over which the answers of this node's cell must spread."""
+
     def can_reach(self, destination: int, now_s: float) -> bool: ...
 
     def send_packet(self, packet: Packet, now_s: float) -> bool:

@@ -115,6 +115,10 @@ class BackboneEndpointNode(EndpointNode):
         return 0.0
 
     @property
+    def answer_window_share(self) -> float:
+        return 1.0
+
+    @property
     def busy_share(self) -> float:
         return 0.0
 

@@ -169,6 +169,11 @@ class RadioNetwork:
         return isinstance(self._router, HandheldRouter) and self._router.is_announce_deferred(now_s)
 
     @property
+    def answer_window_share(self) -> float:
+        congestion = self._congestion
+        return congestion.answer_window_share if isinstance(congestion, CellCongestionControl) else 1.0
+
+    @property
     def busy_share(self) -> float:
         """The share of time in which the channel of this node's cell has lately been in use."""
         return self._router.busy_share

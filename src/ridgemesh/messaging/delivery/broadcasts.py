@@ -237,7 +237,7 @@ class Broadcaster:
             if status := create_order_status(context, message_id, key_ages):
                 packet = create_record_packet(context, sender, status, False)
             if not (status and key_ages.find_author_to_query(message_id)):  # The repair starts that query.
-                due_s = now_s + _compute_delay_s(message_id, window_s)
+                due_s = now_s + _compute_delay_s(message_id, window_s * context.network.answer_window_share)
                 self._held_proofs.append(_HeldProof(due_s, packet, (sender, message_id) if status else None))
                 self._update_timer()
         self._accepted_payload = payload

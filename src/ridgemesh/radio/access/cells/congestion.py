@@ -8,6 +8,7 @@ _PROOF_TIMEOUT_S = 45.0
 _PROOF_TIMEOUT_PER_HOP_S = 15.0  # A packet waits up to one period on each hop.
 _EMERGENCY_PROOF_TIMEOUT_SHARE = 0.6
 _RETRY_TIMEOUT_S = 180.0
+_ANSWER_WINDOW_SHARE = 0.3  # Cells carry more than three times the load of contention.
 
 
 class CellCongestionControl(CongestionControl):
@@ -18,6 +19,10 @@ class CellCongestionControl(CongestionControl):
     @property
     def retry_timeout_s(self) -> float:
         return _RETRY_TIMEOUT_S if self.is_in_cell else super().retry_timeout_s
+
+    @property
+    def answer_window_share(self) -> float:
+        return _ANSWER_WINDOW_SHARE if self.is_in_cell else 1.0
 
     def draw_first_delay_s(self, packet: Packet, now_s: float) -> float:
         return 0.0 if self.is_in_cell else super().draw_first_delay_s(packet, now_s)

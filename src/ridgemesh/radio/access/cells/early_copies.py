@@ -8,7 +8,7 @@ from ridgemesh.radio.access.cells.station import Station
 from ridgemesh.radio.link.queue import EntryState, QueueEntry, compute_age_s, create_stamp
 from ridgemesh.radio.wire.cell_headers import UnsolicitedHeader
 
-_COPY_COUNT = 3  # With the attempts in visits.
+_COPY_COUNT = 5  # With the attempts in visits.
 _COPY_INTERVAL_S = 2.0
 _COPY_BYTES_MAX = 140
 

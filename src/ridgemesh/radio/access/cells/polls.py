@@ -25,6 +25,7 @@ LINK_TIMEOUT_S = 40.0  # A packet without a report by then counts as lost. No se
 
 _POLL_COUNT_MAX = 4
 _RETRY_COUNT_MAX = 1
+_EMERGENCY_RETRY_COUNT_MAX = 3
 _ABSENT_MISS_COUNT = 6  # After so many appointments without a response, a child must join again.
 _JOINED_DEADLINE_SHARE = 0.4  # Of the period.
 _REPEATED_BYTES_MAX = 60  # A longer payload waits until a response shows that it was lost.
@@ -175,8 +176,11 @@ class Poller:
         station.load.activity_s[Activity.POLL_TIMEOUT] += now_s - self._poll_end_s
         self._failure_count += 1
         self._awaits_response = False
-        self._may_continue = self._failure_count <= _RETRY_COUNT_MAX
         entries = [e for e in station.list_sent_entries(child.address) if e.frame_ids[-1] == child.sequence]
+        has_emergency = any(entry.is_emergency for entry in entries)
+        self._may_continue = self._failure_count <= (
+            _EMERGENCY_RETRY_COUNT_MAX if has_emergency else _RETRY_COUNT_MAX
+        )
         if sum(entry.payload_bytes for entry in entries) > _REPEATED_BYTES_MAX:
             entries = [entry for entry in entries if entry.is_emergency]
         station.link.settle_entries([], entries, child.address, now_s)

@@ -7,7 +7,7 @@ from ridgemesh.core.radio_packet import NEARBY_ADDRESS, PacketKind
 from ridgemesh.radio.access.cells.modem import TunedModem
 from ridgemesh.radio.access.cells.packets import Candidate, create_candidate, fill_frame, measure_bytes
 from ridgemesh.radio.access.cells.selection import KnownCell
-from ridgemesh.radio.access.cells.timing import SLOT_HEADER_BYTES, OffsetFilter, SlotTiming
+from ridgemesh.radio.access.cells.timing import GUARD_S, SLOT_HEADER_BYTES, OffsetFilter, SlotTiming
 from ridgemesh.radio.access.interface import RadioParts
 from ridgemesh.radio.link.feedback import INDICATION_COPY_COUNT, create_indication
 from ridgemesh.radio.link.queue import EntryState
@@ -30,6 +30,7 @@ _FAILURE_COUNT_MAX = 4
 _GRANT_TIMEOUT_S = 30.0
 _ACK_TIMEOUT_S = 60.0  # The next cell frame nearly always settles a packet sooner.
 _LATENESS_MAX_S = 0.03  # A host that wakes later leaves its slot unused.
+_EMERGENCY_BYTES_MAX = 70
 _MISS_COUNT_MAX = 8
 _INQUIRY_AGE_MAX_S = 150
 _INDICATION_MASK = (1 << INDICATION_COPY_COUNT) - 1
@@ -198,7 +199,15 @@ class SlotClient:
         inquiry_age_s = 0
         if self._inquiry_since_s < math.inf:
             inquiry_age_s = min(math.ceil(now_s - self._inquiry_since_s) + 1, _INQUIRY_AGE_MAX_S)
-        selected, omitted = fill_frame(self._list_candidates(now_s), limit_bytes - bool(inquiry_age_s))
+        candidates = self._list_candidates(now_s)
+        if not is_granted and candidates and candidates[0].entry.is_emergency:
+            # It takes further slots, because a grant would come only with the next cell frame.
+            free_bytes = (
+                self._timing.find_frame_bytes(self.window.end_s - GUARD_S - now_s) - SLOT_HEADER_BYTES
+            )
+            if candidates[0].size_bytes <= min(free_bytes, _EMERGENCY_BYTES_MAX):
+                limit_bytes = max(limit_bytes, candidates[0].size_bytes)
+        selected, omitted = fill_frame(candidates, limit_bytes - bool(inquiry_age_s))
         if is_late:
             return None
         has_emergency = self._link.emergency_due_s <= now_s

@@ -203,5 +203,8 @@ class Visitor:
         )
         self._has_sent_beacon, self._has_sent_update = beacon is not None, False
         is_continuing = poll.may_continue and (poll.has_backlog or backlog_bytes > 0)
-        self._end_s = self._due_s + self._deadline_s if is_continuing else now_s
+        self._end_s = self._due_s + self._deadline_s
+        if not is_continuing:  # After an emergency, it stays until the parent would have repeated its poll.
+            timeout_s = station.timing.get_airtime_s(poll.grant_bytes) + 2 * station.timing.exchange_s
+            self._end_s = min(self._end_s, now_s + timeout_s * bool(emergency_bytes))
         return data
