@@ -16,6 +16,7 @@ from ridgemesh.radio.wire.cell_headers import (
     Grant,
     PollHeader,
     ResponseHeader,
+    SlotAccess,
     SlotHeader,
     UnsolicitedHeader,
     create_slot_id,
@@ -70,8 +71,7 @@ HEADERS = {
         SlotHeader,
         unicast_addresses,
         st.integers(0, 3),
-        st.booleans(),
-        st.booleans(),
+        st.sampled_from(SlotAccess),
         st.sampled_from(cell_headers.REQUEST_SIZES_BYTES),
         st.booleans(),
         byte_values,
@@ -102,7 +102,9 @@ def test_frame_round_trips(name, data):
     hops = [draw_hop(data.draw, sender, header) for _ in range(data.draw(st.integers(0, 3)))]
     if name == "slot":
         frame_id = create_slot_id(sender, header)
-        frame = Frame(sender, hops, [], is_retry=header.is_retry, frame_id=frame_id, header=header)
+        frame = Frame(
+            sender, hops, [], is_retry=header.access >= SlotAccess.RETRY, frame_id=frame_id, header=header
+        )
     else:
         frame = Frame(
             sender,
@@ -131,7 +133,7 @@ def test_frame_round_trips(name, data):
         (CellHeader(0, 0, 0, 0, 3, 0), timing.CELL_HEADER_BYTES),
         (PollHeader(2, *[0] * (len(PollHeader._fields) - 1)), timing.POLL_HEADER_BYTES),
         (ResponseHeader(2, 0, 0, 0), timing.RESPONSE_HEADER_BYTES),
-        (SlotHeader(2, 0, False), timing.SLOT_HEADER_BYTES),
+        (SlotHeader(2, 0, SlotAccess.GRANTED), timing.SLOT_HEADER_BYTES),
     ],
 )
 def test_schedule_assumes_the_encoded_header_size(header, expected_bytes):

@@ -77,6 +77,16 @@ def test_granted_slots_do_not_collide():
     assert mesh["g0"].radio.queued_bytes == 0
 
 
+@pytest.mark.slow
+def test_random_access_recovers_from_a_burst_of_hidden_handhelds():
+    names = [f"h{index}" for index in range(1, 121)]
+    mesh = create_cell_mesh(" ".join(f"g0-{name}" for name in names), {}, {"g0": 1})
+    mesh.advance_time(400)
+    assert all(mesh[name].send_payload(UPLINK_ADDRESS, mesh.random.randbytes(18)) for name in names)
+    mesh.advance_time(360)
+    assert len(mesh["g0"].list_payloads()) >= 117
+
+
 def test_packets_that_the_root_refuses_stay_with_its_child():
     mesh = create_chain_mesh()
     mesh["g0"].accepts_packets = False

@@ -47,7 +47,7 @@ _ANNOUNCEMENT = struct.Struct(">BH")  # price, frequency and delay
 _PERIOD_MIN_S = 1.0
 _UNSOLICITED_CODE = 255  # As the backlog of a response.
 _PRICE_SCALE = 40  # Of the square root, which keeps low prices exact.
-_RETRY_FLAG, _REQUEST_FLAG = 1, 2  # In a slot's type.
+_RETRY_FLAG, _REQUEST_FLAG = 1, 2  # In a slot's type. The first is the high bit of its `SlotAccess`.
 _EMERGENCY_FLAG, _INQUIRY_FLAG = 0x80, 0x40  # In its request.
 
 
@@ -59,6 +59,15 @@ class HeaderType(IntEnum):
     RESPONSE = 2
     ANNOUNCEMENT = 3
     SLOT = 4
+
+
+class SlotAccess(IntEnum):
+    """How a handheld has got its slot. The relay infers the congestion of random access from it."""
+
+    FIRST_ATTEMPT = 0
+    GRANTED = 1
+    RETRY = 2
+    LATE_RETRY = 3  # After several failures in a row.
 
 
 class Grant(NamedTuple):
@@ -120,11 +129,14 @@ class SlotHeader(NamedTuple):
 
     relay: int
     sequence: int  # Modulo `SLOT_SEQUENCE_MODULUS`.
-    is_granted: bool
-    is_retry: bool = False
+    access: SlotAccess
     request_bytes: int = 0
     is_emergency: bool = False  # Of the request.
     inquiry_age_s: int = 0  # If not 0, it has missed a proof that is at most this old.
+
+    @property
+    def is_granted(self) -> bool:
+        return self.access is SlotAccess.GRANTED
 
 
 RelayHeader = CellHeader | PollHeader | ResponseHeader | UnsolicitedHeader | CellAnnouncement
@@ -219,13 +231,13 @@ def parse_relay_header(header_type: int, body: bytes, offset: int) -> tuple[Rela
 
 def create_slot_id(handheld: int, header: SlotHeader) -> bytes:
     """Return the two bytes that name the sender of a slot's frame, and that acknowledge the frame."""
-    return ((header.sequence << 1 | header.is_granted) << ADDRESS_BITS | handheld).to_bytes(2)
+    return ((header.sequence << 1 | header.access & 1) << ADDRESS_BITS | handheld).to_bytes(2)
 
 
 def encode_slot_header(handheld: int, header: SlotHeader) -> tuple[int, bytes]:
     """Return the type and the bytes of `header`, which start with the sender."""
     fields = create_slot_id(handheld, header) + encode_compact_address(header.relay)
-    header_type = HeaderType.SLOT | _RETRY_FLAG * header.is_retry
+    header_type = HeaderType.SLOT | header.access >> 1
     if not (header.request_bytes or header.inquiry_age_s):
         return header_type, fields
     request = bisect_left(REQUEST_SIZES_BYTES, header.request_bytes) | _EMERGENCY_FLAG * header.is_emergency
@@ -236,8 +248,8 @@ def encode_slot_header(handheld: int, header: SlotHeader) -> tuple[int, bytes]:
 def parse_slot_header(header_type: int, body: bytes) -> tuple[int, SlotHeader, int]:
     """Return the sender, the header, and the offset after it. May raise `IndexError`."""
     slot_id, (relay, offset) = body[1] << 8 | body[2], parse_compact_address(body, 3)
-    sequence, is_granted = divmod(slot_id >> ADDRESS_BITS, 2)
-    header = SlotHeader(relay, sequence, bool(is_granted), bool(header_type & _RETRY_FLAG))
+    sequence, access = divmod(slot_id >> ADDRESS_BITS, 2)
+    header = SlotHeader(relay, sequence, SlotAccess((header_type & _RETRY_FLAG) << 1 | access))
     if header_type & _REQUEST_FLAG:
         request, has_inquiry = body[offset], bool(body[offset] & _INQUIRY_FLAG)
         header = header._replace(

@@ -17,6 +17,7 @@ from ridgemesh.radio.wire.cell_headers import (
     PollHeader,
     RelayHeader,
     ResponseHeader,
+    SlotAccess,
     SlotHeader,
     UnsolicitedHeader,
     create_slot_id,
@@ -272,7 +273,12 @@ def _parse_scheduled_body(body: bytes, frame_id: bytes) -> Frame:
     header_type = body[0] & _HEADER_TYPE_MASK
     if header_type >= HeaderType.SLOT:
         sender, slot, offset = parse_slot_header(header_type, body)
-        frame = Frame(sender, is_retry=slot.is_retry, frame_id=create_slot_id(sender, slot), header=slot)
+        frame = Frame(
+            sender,
+            is_retry=slot.access >= SlotAccess.RETRY,
+            frame_id=create_slot_id(sender, slot),
+            header=slot,
+        )
         return _parse_items(frame, body, offset, slot.relay, _UPWARD)
     sender, offset = parse_compact_address(body, 1)
     advertisement = parse_advertisement(body[offset : offset + ADVERTISEMENT_BYTES])

@@ -88,7 +88,8 @@ class HandheldCellAccess(SwitchingAccess):
     def _attach(self, relay: int, now_s: float) -> None:
         cell = self._table.cells[relay]
         if not (self._client and self._client.relay == relay and self._mode is not AccessMode.CONTENTION):
-            self._client = SlotClient(self._parts, self._modem, self._timing, relay, cell)
+            failure_count = self._client.failure_count // 2 if self._client else 0  # Others may move too.
+            self._client = SlotClient(self._parts, self._modem, self._timing, relay, cell, failure_count)
             link = self._parts.link
             link.settle_entries([], link.list_entries(EntryState.SENT), 0, now_s)
         self._enter_cell()
@@ -137,7 +138,10 @@ class HandheldCellAccess(SwitchingAccess):
             client.select_slot(max(now_s, self._modem.free_s), now_s)
 
     def _change_cell(self, client: SlotClient, hysteresis: float, now_s: float) -> bool:
-        hysteresis -= _FAILURE_COST * max(client.failure_count - _FREE_FAILURE_COUNT, 0)
+        if not client.is_congested:
+            hysteresis -= min(
+                _FAILURE_COST * max(client.failure_count - _FREE_FAILURE_COUNT, 0), _BUSY_HYSTERESIS
+            )
         if self._table.compute_cost(client.cell, now_s) < hysteresis:
             return False
         relay = self._table.select_cell(client.relay, hysteresis, now_s)

@@ -7,12 +7,14 @@ from enum import IntEnum
 from ridgemesh.core.ports import RadioParameters
 from ridgemesh.radio.access.cells.plan import RelayPlan
 from ridgemesh.radio.planning.costs import PlannerSettings, create_planner_settings
+from ridgemesh.radio.wire.cell_headers import SlotAccess
 
 _MEMORY_S = 400.0
-_CONGESTION_GAIN = 0.2
-_RETRY_SHARE_TARGET = 0.49
-_CONGESTION_DECAY_PER_S = 0.01
-_CONGESTION_LEVEL_MAX = 4.0
+# A collision looks like an empty slot, and the more there are, the fewer retries arrive to show them.
+_LEVEL_CHANGES = {SlotAccess.FIRST_ATTEMPT: -0.1, SlotAccess.RETRY: 0.08, SlotAccess.LATE_RETRY: 0.4}
+_PRICE_PER_LEVEL = 0.5
+_CONGESTION_DECAY_PER_S = 0.007
+_CONGESTION_LEVEL_MAX = 5.0
 
 
 class Activity(IntEnum):
@@ -59,9 +61,10 @@ class CellLoad:
         """The share of time that visits, polls and the cell's packets need."""
         return self._work_share + self._overhead_share
 
-    @property
-    def cell_price(self) -> float:
-        return self._path_cost + self._compute_price(is_from_cell=True)
+    def compute_cell_price(self, now_s: float) -> float:
+        """Collisions count as no work, so the congestion level has a price of its own."""
+        level_price = _PRICE_PER_LEVEL * max(self.get_congestion_level(now_s) - 1, 0)
+        return self._path_cost + self._compute_price(is_from_cell=True) + level_price
 
     @property
     def link_price(self) -> float:
@@ -79,7 +82,6 @@ class CellLoad:
     def get_congestion_level(self, now_s: float) -> float:
         return max(self._level - _CONGESTION_DECAY_PER_S * (now_s - self._level_updated_s), 0.0)
 
-    def record_access(self, is_retry: bool, now_s: float) -> None:
-        """A collision looks like an empty slot, so only the retries that arrive show congestion."""
-        level = self.get_congestion_level(now_s) + _CONGESTION_GAIN * (is_retry - _RETRY_SHARE_TARGET)
+    def record_access(self, access: SlotAccess, now_s: float) -> None:
+        level = self.get_congestion_level(now_s) + _LEVEL_CHANGES[access]
         self._level, self._level_updated_s = min(max(level, 0.0), _CONGESTION_LEVEL_MAX), now_s

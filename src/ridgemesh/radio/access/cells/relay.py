@@ -84,7 +84,9 @@ class RelayCellAccess(SwitchingAccess):
             return None
         if not (is_in_cell or plan.is_withdrawal):
             station.load.apply_plan(plan, self._schedule.cell_overhead_s, now_s)
-        header = CellAnnouncement(station.load.cell_price, plan.frequency, int(delay_s), plan.is_withdrawal)
+        header = CellAnnouncement(
+            station.load.compute_cell_price(now_s), plan.frequency, int(delay_s), plan.is_withdrawal
+        )
         if is_in_cell and (plan.is_withdrawal or plan.frequency != self._schedule.frequency):
             self._schedule.announce_change(header, now_s + delay_s)
         if self._mode is not AccessMode.CONTENTION or plan.is_withdrawal:
@@ -228,7 +230,7 @@ class RelayCellAccess(SwitchingAccess):
         status, load = super().get_status(now_s), self._station.load
         status["cell"] |= {
             "utilization": round(load.utilization, 2),
-            "price": round(load.cell_price, 2),
+            "price": round(load.compute_cell_price(now_s), 2),
             "activity_s": {item.name.lower(): round(load.activity_s[item], 1) for item in Activity},
         }
         if self._mode is AccessMode.CELL:

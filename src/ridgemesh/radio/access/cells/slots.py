@@ -18,6 +18,7 @@ from ridgemesh.radio.wire.cell_headers import (
     TIMESTAMP_MODULUS,
     TIMESTAMP_STEP_S,
     CellHeader,
+    SlotAccess,
     SlotHeader,
     create_slot_id,
 )
@@ -25,8 +26,10 @@ from ridgemesh.radio.wire.frame import Frame
 
 _BLOCK_COUNT = 12
 _BACKOFF_SLOT_COUNT = 3.0
-_BACKOFF_GROWTH = 1.41  # For each failure. Each congestion level doubles the backoff too.
-_FAILURE_COUNT_MAX = 4
+_LEVEL_PER_FAILURE = 0.5  # Twice that after `_LATE_FAILURE_COUNT`. Each level doubles the backoff.
+_OWN_LEVEL_MAX = 5.5
+_LATE_FAILURE_COUNT = 3
+_CONGESTED_LEVEL = 1.0
 _GRANT_TIMEOUT_S = 30.0
 _ACK_TIMEOUT_S = 60.0  # The next cell frame nearly always settles a packet sooner.
 _LATENESS_MAX_S = 0.03  # A host that wakes later leaves its slot unused.
@@ -34,6 +37,12 @@ _EMERGENCY_BYTES_MAX = 70
 _MISS_COUNT_MAX = 8
 _INQUIRY_AGE_MAX_S = 150
 _INDICATION_MASK = (1 << INDICATION_COPY_COUNT) - 1
+
+
+def _classify_attempt(failure_count: int) -> SlotAccess:
+    if failure_count >= _LATE_FAILURE_COUNT:
+        return SlotAccess.LATE_RETRY
+    return SlotAccess.RETRY if failure_count else SlotAccess.FIRST_ATTEMPT
 
 
 class _Window(NamedTuple):
@@ -61,7 +70,13 @@ class SlotClient:
     """One exists for each attachment to a cell. A frame is due at `slot_s`."""
 
     def __init__(
-        self, parts: RadioParts, modem: TunedModem, timing: SlotTiming, relay: int, cell: KnownCell
+        self,
+        parts: RadioParts,
+        modem: TunedModem,
+        timing: SlotTiming,
+        relay: int,
+        cell: KnownCell,
+        failure_count: int,
     ) -> None:
         self._context, self._link, self._transceiver = parts.context, parts.link, parts.transceiver
         self._modem, self._timing = modem, timing
@@ -74,12 +89,17 @@ class SlotClient:
         self._grant_bytes: int | None = None  # Of the slot at `slot_s`, unless that is for random access.
         self._sent_frames: list[_SentFrame] = []  # Those that await feedback.
         self._may_contend = False  # In the current window.
-        self.failure_count = 0  # Of the frames since the last acknowledged one.
+        self.failure_count = failure_count  # Of the frames since the last acknowledged one.
         self._skip_count: int | None = None  # The slots that remain of a backoff.
         self._grant_timeout_s = -math.inf
         self._has_requested_emergency = False
         self._miss_mask = 0  # Bit i is set if the cell frame `window.sequence - 1 - i` was missed.
         self._received_s = self._missed_since_s = self._inquiry_since_s = math.inf
+
+    @property
+    def is_congested(self) -> bool:
+        """Whether collisions explain this handheld's failures."""
+        return self.window.congestion_level >= _CONGESTED_LEVEL
 
     @property
     def contention_due_s(self) -> float:
@@ -147,7 +167,8 @@ class SlotClient:
             elif written_s > sent.received_s:
                 lost_ids.append(sent.frame_id)
                 self.failure_count += not sent.header.is_granted
-                self.cell.record_misses(self.failure_count > 1 or sent.header.is_granted, 0, now_s)
+                is_miss = sent.header.is_granted or (self.failure_count > 1 and not self.is_congested)
+                self.cell.record_misses(is_miss, 0, now_s)
             else:
                 pending_frames.append(sent)
         self._sent_frames = pending_frames
@@ -168,17 +189,21 @@ class SlotClient:
         if self._link.emergency_due_s <= now_s:
             # The first attempt takes one of the next two slots, which other handhelds choose no more often.
             self._skip_count = self._context.random.randrange(min(2 + self.failure_count, slot_count))
-        elif self._skip_count is None:
-            backoff_count = _BACKOFF_SLOT_COUNT * _BACKOFF_GROWTH ** min(
-                self.failure_count, _FAILURE_COUNT_MAX
+        elif self._skip_count is None or self._skip_count > self._compute_backoff_count():
+            self._skip_count = int(
+                self._context.random.random() * max(slot_count, self._compute_backoff_count())
             )
-            backoff_count *= math.exp2(window.congestion_level)
-            self._skip_count = int(self._context.random.random() * max(slot_count, backoff_count))
         if self._skip_count >= slot_count:
             self._skip_count -= slot_count
         else:
             self.slot_s = window.start_s + (first_index + self._skip_count) * window.slot_s
             self._skip_count = None
+
+    def _compute_backoff_count(self) -> float:
+        """Return the slots over which attempts spread. A relay that decodes nothing has a low level."""
+        late_count = max(self.failure_count - _LATE_FAILURE_COUNT, 0)
+        own_level = min(_LEVEL_PER_FAILURE * (self.failure_count + late_count), _OWN_LEVEL_MAX)
+        return _BACKOFF_SLOT_COUNT * math.exp2(max(self.window.congestion_level, own_level))
 
     def _list_candidates(self, now_s: float) -> list[Candidate]:
         """Every packet goes to the relay, which turns one for a teammate. Proofs precede messages."""
@@ -222,8 +247,7 @@ class SlotClient:
         header = SlotHeader(
             self.relay,
             self.window.sequence % SLOT_SEQUENCE_MODULUS,
-            is_granted,
-            is_retry=self.failure_count > 0,
+            SlotAccess.GRANTED if is_granted else _classify_attempt(self.failure_count),
             request_bytes=min(measure_bytes(fill_frame(omitted, request_bytes_max)[0]), request_bytes_max),
             is_emergency=any(item.entry.is_emergency for item in omitted),
             inquiry_age_s=inquiry_age_s,

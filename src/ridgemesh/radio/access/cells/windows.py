@@ -40,6 +40,7 @@ _RESERVED_SHARE_MAX = 0.24
 # Above these utilizations, a slot has room only for a location, and then only for a request.
 _MEDIUM_UTILIZATION = 0.45
 _HIGH_UTILIZATION = 0.95
+_HIGH_LEVEL = 1.5
 # A decoded slot needs this much of the window, with the collisions and empty slots around it.
 _ACCESS_WORK_S = 0.6
 _ACCESS_PACKET_WORK_S = 0.35
@@ -246,7 +247,7 @@ class CellServer:
         end_s = max(now_s + (_IDLE_WINDOW_S if is_idle else _WINDOW_S), start_s + WINDOW_MIN_S)
         end_s = limit_s if limit_s - end_s < _REMAINDER_MIN_S else end_s
         payload_bytes = SLOT_PAYLOAD_BYTES[-1]
-        if is_full or load.utilization > _HIGH_UTILIZATION:
+        if is_full or load.utilization > _HIGH_UTILIZATION or load.get_congestion_level(now_s) > _HIGH_LEVEL:
             payload_bytes = SLOT_PAYLOAD_BYTES[0]
         elif load.utilization > _MEDIUM_UTILIZATION:
             payload_bytes = SLOT_PAYLOAD_BYTES[1]
@@ -255,7 +256,7 @@ class CellServer:
         return CellHeader(
             self._sequence,
             timestamp=round(now_s / TIMESTAMP_STEP_S) % TIMESTAMP_MODULUS,
-            price=load.cell_price,
+            price=load.compute_cell_price(now_s),
             frequency=frequency,
             slot_payload_bytes=payload_bytes,
             slot_count=min(max(slot_count, 0), SLOT_COUNT_MAX),
@@ -299,7 +300,7 @@ class CellServer:
     def receive_slot(self, frame: Frame, header: SlotHeader, margin_db: float | None, now_s: float) -> None:
         station, link, handheld = self._station, self._station.link, frame.sender
         if not header.is_granted:
-            station.load.record_access(header.is_retry, now_s)
+            station.load.record_access(header.access, now_s)
             station.load.record_work(_ACCESS_WORK_S + _ACCESS_PACKET_WORK_S * bool(frame.hops), now_s)
         self._record_margin(handheld, header, margin_db)
         if link.queue.contains_bytes(handheld.to_bytes(2)):
