@@ -39,7 +39,6 @@ from ridgemesh.gateway.peers.messages import (
     parse_attachment_batch,
     parse_delivery,
 )
-from ridgemesh.gateway.peers.owners import OwnerTable
 from ridgemesh.gateway.peers.replication import Replicator
 from ridgemesh.gateway.peers.routing import DeliveryRouter
 from ridgemesh.gateway.ports import NodePort
@@ -113,9 +112,7 @@ class Boundary:
             is_paced=True,
             handle_loss=self._handle_loss,
         )
-        self._create_whitelist(
-            arena, short_address, radio_bytes + OwnerTable.STATE_BYTES * bool(log_flash), now_s
-        )
+        self._create_whitelist(arena, short_address, radio_bytes, now_s)
         remote_table = self.whitelist.tables[EntryKind.REMOTE]
         windows = borrow_window_cache(remote_table, len(remote_table.rows) - _CACHE_BYTES)
         self.channel = PeerChannel(
@@ -124,6 +121,7 @@ class Boundary:
         self._replicator = Replicator(arena, self.channel, self._journal, self.whitelist)
         self._pacer = AnnouncePacer(self._session, self.channel, now_s)
         self._alerts = AlertCache(flash, self._journal, self.channel)
+        # Its table of owners comes out of `radio_bytes`, so that the whitelist keeps its capacity.
         self._log = LogServer(arena, log_flash, self.channel, uplink, random) if log_flash else None
         self._create_forwarders(arena, radio_parameters, now_s)
 

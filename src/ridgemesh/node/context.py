@@ -19,7 +19,7 @@ if TYPE_CHECKING:
 
 
 def is_stream_log_enabled() -> bool:
-    """Return whether `RIDGEMESH_STREAM_LOG=1` selects the stream log in place of the digest log.
+    """Return whether `RIDGEMESH_STREAM_LOG=1` selects the log of docs/internals/stream-log.md.
 
     One coordinator then proves each message for `command`, and gateways store the log. It is off until it
     has replaced the digest log in every test. Set it to measure that log, for all nodes of a district or for

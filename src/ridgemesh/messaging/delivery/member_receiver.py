@@ -167,7 +167,7 @@ class MemberReceiver:
                 self._save_message(reception, record, b"", now_s)
                 context.record_contact(reception.sender.address, context.get_utc_s(), is_shared=False)
                 if isinstance(record.content, Notice):
-                    self._handle_repetition(record.content, now_s)
+                    context.store.call_after_commit(partial(self._handle_repetition, record.content, now_s))
             case MessageRecord():
                 message_id, is_new = self._save_message(reception, record, b"", now_s)
                 is_routine = not (record.is_emergency or record.variant)
