@@ -25,7 +25,7 @@ TREE_REPORT_INTERVAL_S = 30.0
 _LINK_COUNT_MAX = 24
 _CELL_COUNT_MAX = 48  # With the links, they fit one backbone packet.
 _PLAIN_LEVEL_DB = 10  # Without signal reports.
-_FIRST_REPORT_DELAY_S = 60.0, 180.0  # Most neighbors have been heard by then.
+_REPORT_DELAY_S = 60.0, 180.0  # In contention. After a boot, most neighbors have been heard by then.
 _REPORT_INTERVAL_MIN_S, _REPORT_INTERVAL_MAX_S, _REPORT_INTERVAL_GROWTH = 200.0, 3600.0, 3
 _LOAD_MEMORY_S = 120.0
 
@@ -36,18 +36,18 @@ class _Level(NamedTuple):
 
 
 class PlanReporter:
-    """Reports are not acknowledged. They follow the boot and each new parent, and then become rare.
+    """Reports are not acknowledged. They follow the boot and each new path, and then become rare.
 
     In cells, a relay no longer hears the neighbors on other frequencies, so their levels never expire here.
     """
 
-    __slots__ = "_context", "_due_s", "_interval_s", "_levels", "_load", "_load_updated_s", "_parent"
+    __slots__ = "_context", "_due_s", "_interval_s", "_levels", "_load", "_load_updated_s", "_path_hash"
 
     def __init__(self, context: NodeContext, arena: Arena, now_s: float) -> None:
         self._context = context
         self._levels = AddressTable(arena, "survey_levels", _LINK_COUNT_MAX, "B", _Level)
-        self._due_s, self._interval_s = now_s + context.random.uniform(*_FIRST_REPORT_DELAY_S), 0.0
-        self._parent = 0
+        self._due_s, self._interval_s = now_s + context.random.uniform(*_REPORT_DELAY_S), 0.0
+        self._path_hash = 0
         self._load, self._load_updated_s = 0.0, now_s
 
     def observe_radio(self, radio: RadioNetwork, now_s: float) -> bool:
@@ -61,22 +61,23 @@ class PlanReporter:
             self._levels.put_record(_Level(address, levels_db[address]))
         if not radio.has_uplink:
             return False
-        if radio.parent != self._parent and self._interval_s:
-            self._due_s, self._interval_s = min(self._due_s, now_s + TREE_REPORT_INTERVAL_S), 0
-        self._parent = radio.parent
-        # A relay that has restarted among cells needs its share at once, and a root's reports are free.
-        if now_s < self._due_s and (self._interval_s or not self._is_report_urgent(radio, now_s)):
+        status = radio.get_status(now_s)
+        path_hash, is_in_cell = (
+            hash(tuple(status["path"])),
+            status.get("cell", {}).get("mode") == AccessMode.CELL.value,
+        )
+        if path_hash != self._path_hash:
+            self._path_hash, self._interval_s = path_hash, 0
+            if is_in_cell or not radio.parent:  # It may need another share, and a root's reports are free.
+                self._due_s = now_s
+            else:
+                self._due_s = min(self._due_s, now_s + self._context.random.uniform(*_REPORT_DELAY_S))
+        if now_s < self._due_s:
             return False
         interval_s = max(_REPORT_INTERVAL_GROWTH * self._interval_s, _REPORT_INTERVAL_MIN_S)
         self._interval_s = min(interval_s, _REPORT_INTERVAL_MAX_S) if radio.parent else TREE_REPORT_INTERVAL_S
         self._due_s = now_s + self._interval_s - 1
         return True
-
-    @staticmethod
-    def _is_report_urgent(radio: RadioNetwork, now_s: float) -> bool:
-        return (
-            not radio.parent or radio.get_status(now_s).get("cell", {}).get("mode") == AccessMode.CELL.value
-        )
 
     def record_messages(self, message_count: int, now_s: float) -> None:
         """Count messages that cross this gateway's boundary."""
