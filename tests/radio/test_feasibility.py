@@ -9,6 +9,7 @@ from hypothesis import strategies as st
 from support.radio_mesh import RadioMesh, create_settled_mesh
 
 from ridgemesh.core.radio_packet import UPLINK_ADDRESS
+from ridgemesh.radio.wire.frame import parse_frame
 from ridgemesh.radio.wire.routing_items import encode_sequence_code, parse_sequence_code
 
 FALSE_UPLINK_MAX_S = 300
@@ -139,3 +140,21 @@ def test_packet_for_the_uplink_waits_at_its_relay_and_holds_no_other_back():
     mesh["g0"].set_uplink_available(True)
     mesh.advance_time(200)
     assert sorted(mesh["g0"].list_payloads()) == payloads
+
+
+def test_numbers_of_a_tree_without_an_uplink_rise_without_requests():
+    """Requests are not acknowledged, so an orphan deep in a busy tree cannot rely on them."""
+    mesh = create_settled_mesh("g0-r1-r2-r3", loss=0)
+    mesh["g0"].set_uplink_available(False)
+    mesh.advance_time(900)
+    beacon = [parse_frame(frame).beacon for name, frame in mesh.frames if name == "r3"][-1]
+    assert beacon.sequence_age_s < 120
+
+
+def test_packet_that_returns_from_an_ancestor_leaves_the_route_to_its_source():
+    mesh = create_settled_mesh("g0-r1-r2-h3 r1-r4-h5", loss=0)
+    mesh["g0"].set_uplink_available(False)
+    mesh.advance_time(60)
+    mesh["r1"].radio.remove_route(mesh["h5"].short_address, mesh["r1"].get_time_s())
+    assert mesh.transfer_payload("h3", "h5")
+    assert mesh["r1"].radio.get_working_relay(mesh["h3"].short_address) == mesh["r2"].short_address

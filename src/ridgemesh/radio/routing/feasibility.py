@@ -33,15 +33,14 @@ class Feasibility:
         self._advertised_number = -1  # The highest since the start, or since the last change of the timebase.
         self._available_number = 0  # The parent's, or the last that this node has issued as a root.
         self._requested_number = -1  # A neighbor needs a higher one than this.
-        self._loss_number = -1
+        self._loss_number = -1  # The mesh time at which this node last lost an uplink.
         self._awaited_neighbor = self._request_count = 0
         self._has_sent_code = False  # In the last frame.
         self.is_urgent = False
 
     def is_feasible(self, neighbor: Neighbor) -> bool:
-        return neighbor.sequence_number > max(
-            self._advertised_number, self._loss_number if neighbor.has_uplink else -1
-        )
+        loss_number = self._loss_number if neighbor.has_uplink else -1
+        return neighbor.sequence_number > max(self._advertised_number, loss_number)
 
     def record_uplink_loss(self, now_s: float) -> None:
         """Uplinks often fail together, so another counts only if its root has issued a number since."""
@@ -62,9 +61,7 @@ class Feasibility:
         self._advertised_number = min(self._advertised_number, 0)
         self._available_number, self._requested_number, self._loss_number = 0, -1, -1
 
-    def record_request(self, beacon: Beacon) -> None:
-        assert beacon.sequence_request is not None
-        requested_number = int(beacon.mesh_time_s) - beacon.sequence_request.age_s
+    def record_request(self, requested_number: int) -> None:
         self._requested_number = max(self._requested_number, requested_number)
 
     @property

@@ -244,7 +244,10 @@ class Forwarder:
             self._link.resend_proofs(packet.source, age_s if age_s < math.inf else 0, now_s)
         if age_s < math.inf:
             return True
-        for handheld in router.learn_hop(hop, frame.sender):
+        has_returned = not hop.is_upward and self._is_duplicate(
+            hop._replace(is_upward=True, relay=router.find_relay(packet.source)), now_s
+        )
+        for handheld in router.learn_hop(hop, frame.sender, has_returned):
             self._link.redirect_packets(handheld, hop.relay, now_s)
             if not router.parent and router.can_turn_packet(handheld):
                 self._turn_waiting_packets(router, handheld, now_s)

@@ -126,7 +126,7 @@ class HandheldRouter(Router):
     def select_relay(self, now_s: float, has_fragments: bool = False) -> None:
         """Fragments are reassembled at the root, so the relay of the first is preferred for the others."""
         hysteresis = _FRAGMENT_HYSTERESIS if has_fragments else _HANDHELD_HYSTERESIS
-        self.parent = self._find_best_parent(self.neighbors, hysteresis, now_s)
+        self.parent = self.find_best_parent(self.neighbors, hysteresis, now_s)
         self.secondary_route.select_next_hop(self.parent, (), now_s)
 
     def compute_path_cost(self, neighbor: Neighbor, now_s: float) -> float:
@@ -359,7 +359,7 @@ class HandheldRouter(Router):
     def handle_timer(self, now_s: float) -> list[Packet]:
         context = self._context
         self.neighbors.remove_silent_neighbors(now_s)
-        best = self._find_best_parent(self.neighbors, _HANDHELD_HYSTERESIS, now_s)
+        best = self.find_best_parent(self.neighbors, _HANDHELD_HYSTERESIS, now_s)
         if not best or self.neighbors.are_all_lost(now_s):
             if not (self.parent or self.preferred_parent):
                 self.solicitor.start_soliciting(ANY_RELAY, 1, now_s)

@@ -9,9 +9,9 @@ from ridgemesh.radio.context import RadioContext
 from ridgemesh.radio.link.estimator import Neighbor
 from ridgemesh.radio.link.queue import QueueEntry
 from ridgemesh.radio.routing.beacons import BeaconSchedule
-from ridgemesh.radio.routing.feasibility import REQUEST_COUNT, Feasibility
 from ridgemesh.radio.routing.handheld_routes import HandheldRouteTable, Presence, RelayTree
 from ridgemesh.radio.routing.last_hops import LastHopMonitor
+from ridgemesh.radio.routing.parent_selector import ParentSelector
 from ridgemesh.radio.routing.reports import REPORT_CHILD_COUNT_MAX, RelayReporter
 from ridgemesh.radio.routing.router import Router
 from ridgemesh.radio.wire.addresses import parse_addresses
@@ -26,10 +26,6 @@ from ridgemesh.radio.wire.routing_items import (
     Solicitation,
 )
 
-_RELAY_HYSTERESIS = 1.4
-_DENSE_HYSTERESIS_COUNT = 3  # Among many parents, the noise of the estimates always favors another.
-_HYSTERESIS_COST_SHARE = 0.25  # The noise also grows with the cost, as on a long path with many collisions.
-_MOVE_MEMORY_S = 200.0
 _RELAY_CHECK_INTERVAL_S = 5.0
 _COST_PER_HANDHELD = 0.01  # Of a root, so that the trees take equal shares of the handhelds between them.
 _ROOT_COST_MEMORY_S = 300.0
@@ -55,18 +51,16 @@ class RelayRouter(Router):
         self.handheld_routes = HandheldRouteTable(context)
         self.tree = RelayTree(context)
         self.beacons = BeaconSchedule(context, self.neighbors, now_s)
-        self._feasibility = Feasibility(context)
+        self._selector = ParentSelector(context, self, self.beacons, now_s)
         self._last_hops = LastHopMonitor(context)
         self.has_own_uplink = self._is_uplink_available = self.is_uplink_degraded = self._is_dense = False
         self.is_command_reachable = True  # Over its own uplink. After a start, that is an assumption.
         self.is_command_confirmed = True  # Whether a coordinator has recently been heard there.
         self._root_cost = 0.0
-        self._hears_no_relay = False
         self.last_solicitor, self.solicited_s = 0, -math.inf
         self.path_version = context.random.getrandbits(8)
         self._path_id = self._get_path_id(context.own_address)
         self._position = (0, context.own_address, False)  # parent, root, whether an uplink is reachable
-        self._move_count, self._moved_s = 0.0, now_s  # Recent changes of the parent.
         self._first_report_s = now_s + _FIRST_REPORT_DELAY_S
         self._reporter = RelayReporter(context, self.neighbors, self.handheld_routes, self.tree)
         self.is_recovering_routes = True  # The relays below may not have reported since the start.
@@ -111,17 +105,8 @@ class RelayRouter(Router):
         parent = self.neighbors.get_neighbor(self.parent)
         root_cost = self._root_cost + _DEGRADED_ROOT_COST * self.is_uplink_degraded
         cost = self.compute_path_cost(parent, now_s) if parent else root_cost
-        self._refresh_sequence_number(now_s)
-        may_have_beacon = now_s >= min(self.beacons.early_s, self.beacons.due_s)
-        code = None if may_have_beacon else self._feasibility.take_code(now_s)
+        code = self._selector.take_sequence_code(now_s)
         return Advertisement(self.has_uplink, cost, congestion_level, self.neighbors.interference, code)
-
-    def _refresh_sequence_number(self, now_s: float) -> None:
-        """A root without an uplink issues a number only on request, so its tree can join a better one."""
-        if parent := self.neighbors.get_neighbor(self.parent):
-            self._feasibility.follow_parent(parent)
-        elif self.has_own_uplink or self._feasibility.is_requested:
-            self._feasibility.issue_number(now_s)
 
     def create_beacon(self, now_s: float) -> Beacon:
         path = b""
@@ -129,12 +114,7 @@ class RelayRouter(Router):
             path = self._get_path_id(parent.address).to_bytes() + parent.path
         beacon = self.beacons.create_beacon(self.path_version, self.root, path, now_s)
         lacks_command = self.has_uplink and self._lacks_command()
-        self._refresh_sequence_number(now_s)
-        beacon = self._feasibility.complete_beacon(beacon, self.parent)
-        if beacon.sequence_request and beacon.sequence_request.target != self.parent:
-            self.neighbors.record_failure(beacon.sequence_request.target)
-        return beacon._replace(
-            hears_no_relay=self.neighbors.hears_no_relay(now_s),
+        return self._selector.complete_beacon(beacon, now_s)._replace(
             lacks_command=lacks_command,
             has_secondary_route=self.secondary_route.is_advertised and not lacks_command,
         )
@@ -144,18 +124,15 @@ class RelayRouter(Router):
 
     def _update_parent(self, now_s: float) -> None:
         own_address = self._context.own_address
-        move_count = self._move_count * math.exp((self._moved_s - now_s) / _MOVE_MEMORY_S)
         self._is_dense = self.neighbors.is_dense
         own_rank = self._rank_root(own_address)
-        self._check_receiver(now_s)
-        has_own_route = self._is_uplink_available if not self.parent else super().has_uplink
-        if self._position[2] and not has_own_route:
-            self._feasibility.record_uplink_loss(now_s)
+        had_uplink = self._position[2]
+        if had_uplink and not (super().has_uplink if self.parent else self._is_uplink_available):
+            self._selector.feasibility.record_uplink_loss(now_s)
         candidates = [
             neighbor
             for neighbor in self.neighbors
             if neighbor.root
-            and not (self._hears_no_relay or neighbor.hears_no_relay)
             and (
                 neighbor.root != own_address
                 if neighbor.has_uplink
@@ -166,15 +143,12 @@ class RelayRouter(Router):
         ]
         if self._is_uplink_available:
             candidates = list(filter(self._is_better_than_uplink, candidates))
-        self.parent = self._select_parent(candidates, move_count, now_s)
+        self.parent = self._selector.select_parent(candidates, now_s)
         self.has_own_uplink = self._is_uplink_available and not self.parent
         self.beacons.set_uplink_available(self.has_own_uplink)
         position = self.parent, self.root, self.has_uplink
         if position != self._position:
-            if self._position[0] not in (0, self.parent):
-                self._move_count, self._moved_s = move_count + 1, now_s
-            if not self.parent:
-                self._feasibility.issue_number(now_s)
+            self._selector.record_route_change(self._position[0], now_s)
             self.tree.remove_relay(self.parent)
             self.beacons.restart_beacons(now_s)
             if self.has_uplink or self.parent != self._position[0]:  # A lost uplink invalidates no route.
@@ -188,13 +162,6 @@ class RelayRouter(Router):
         if self.secondary_route.is_advertised != was_advertised:
             self.beacons.restart_beacons(now_s)
 
-    def _check_receiver(self, now_s: float) -> None:
-        """Tell the neighbors at once that this node hears none of them, or hears them again."""
-        hears_no_relay = self.neighbors.hears_no_relay(now_s)
-        if hears_no_relay != self._hears_no_relay and len(self.neighbors):
-            self.beacons.restart_beacons(now_s)
-        self._hears_no_relay = hears_no_relay
-
     def _is_better_than_uplink(self, neighbor: Neighbor) -> bool:
         """The hold-down protects the routes of a root, which a started or reconnected gateway lacks."""
         reach = self.command_reach
@@ -204,35 +171,6 @@ class RelayRouter(Router):
         return (self.is_uplink_isolated and reach.has_alternative) or (
             skips_hold_down and reach.claims_command(neighbor.address) and not reach.shares_hub(neighbor.root)
         )
-
-    def _select_parent(self, candidates: list[Neighbor], move_count: float, now_s: float) -> int:
-        """A move has the whole subtree report, so the hysteresis grows with the recent `move_count`."""
-        cost = min((self.compute_path_cost(candidate, now_s) for candidate in candidates), default=0.0)
-        hysteresis = max(_RELAY_HYSTERESIS, _HYSTERESIS_COST_SHARE * cost) * (1 + move_count**2)
-        hysteresis += _RELAY_HYSTERESIS * _DENSE_HYSTERESIS_COUNT * self._is_dense
-        feasibility, was_urgent = self._feasibility, self._feasibility.is_urgent
-        feasible = [
-            other for other in candidates if other.address == self.parent or feasibility.is_feasible(other)
-        ]
-        awaitable = [
-            other
-            for other in candidates
-            if other.miss_count < REQUEST_COUNT or other.address == self.preferred_parent
-        ]
-        best = self.neighbors.get_neighbor(self._find_best_parent([*feasible, *awaitable], hysteresis, now_s))
-        if best is None or best.address in (other.address for other in feasible):
-            feasibility.await_neighbor(0, False)
-            return best.address if best else 0
-        parent = self.neighbors.get_neighbor(self._find_best_parent(feasible, hysteresis, now_s))
-        is_urgent = (
-            parent is None
-            or self._rank_route(best) < self._rank_route(parent)
-            or self.neighbors.is_overdue(parent, now_s)
-        )
-        feasibility.await_neighbor(best.address, is_urgent)
-        if is_urgent and not was_urgent:
-            self.beacons.restart_beacons(now_s)
-        return parent.address if parent else 0
 
     def _get_path_id(self, relay: int) -> int:
         return self._context.roster.get_relay_index(relay) % PATH_ID_COUNT
@@ -262,7 +200,7 @@ class RelayRouter(Router):
                 self._observe_upward_hop(sender, frame.hops[0])
             if previous and previous.has_uplink != frame.advertisement.has_uplink:
                 self._update_parent(now_s)
-            self._answer_sequence_request(None, now_s)
+            self._selector.answer_request(None, now_s)
             return
         self._observe_child(
             sender, beacon.path[0] == self._path_id if beacon.path else beacon.root == own_address
@@ -272,24 +210,13 @@ class RelayRouter(Router):
             previous is None
             or (previous.root, previous.has_uplink, previous.path, previous.hears_no_relay) != route
         )
-        if is_changed or self._feasibility.is_urgent:
+        if is_changed or self._selector.feasibility.is_urgent:
             self._update_parent(now_s)
-        self._answer_sequence_request(beacon, now_s)
+        self._selector.answer_request(beacon, now_s)
         if previous and previous.root and sender == self.parent:
             self._observe_parent_beacon(beacon, previous, now_s)
         if self.solicitor.is_answer(beacon, now_s):
             self.solicitor.stop_soliciting()
-
-    def _answer_sequence_request(self, beacon: Beacon | None, now_s: float) -> None:
-        """Send a beacon that answers or forwards a request in `beacon`, or answers an earlier one."""
-        request = beacon.sequence_request if beacon else None
-        if beacon and request and request.target == self._context.own_address:
-            self._feasibility.record_request(beacon)
-            self.beacons.request_prompt_beacon(now_s)
-        elif self._feasibility.is_requested and self.parent:
-            self._refresh_sequence_number(now_s)
-            if self._feasibility.has_answer:
-                self.beacons.request_prompt_beacon(now_s)
 
     def _observe_upward_hop(self, sender: int, hop: Hop) -> None:
         """The next hop is the parent of `sender`, unless the packet may be on a secondary route."""
@@ -341,7 +268,7 @@ class RelayRouter(Router):
 
     def _handle_timebase_change(self, now_s: float) -> None:
         # The neighbors follow within seconds, so the tree and its routes stay valid.
-        self._feasibility.handle_timebase_change()
+        self._selector.feasibility.handle_timebase_change()
         self.neighbors.clear_sequence_numbers()
         self.solicitor.stop_soliciting()
         self.solicitor.reset_backoff()
@@ -355,8 +282,11 @@ class RelayRouter(Router):
         if is_addressed or not self._context.is_relay(solicitation.target):
             self.beacons.request_beacon(sender, now_s, is_addressed)
 
-    def learn_hop(self, hop: Hop, sender: int) -> list[int]:
-        """Learn the routes that a packet for this node shows, and return the handhelds that it locates."""
+    def learn_hop(self, hop: Hop, sender: int, has_returned: bool = False) -> list[int]:
+        """Learn the routes that a packet for this node shows, and return the handhelds that it locates.
+
+        A downward packet `has_returned` if this node has forwarded it upward.
+        """
         packet, is_handheld = hop.packet, self._context.is_handheld
         if not hop.is_upward:
             record = self.handheld_routes.get_record(packet.destination)
@@ -364,7 +294,7 @@ class RelayRouter(Router):
             is_known = self.has_own_uplink and self.get_working_relay(packet.destination)
             if is_handheld(packet.destination) and not (is_known or (record and record.relay == hop.relay)):
                 self.handheld_routes.set_relay(packet.destination, hop.relay)
-            if self.get_working_relay(packet.source):
+            if self.get_working_relay(packet.source) and not has_returned:
                 # The source may have left, and no acknowledgement would show that its proof got lost here.
                 self._count_failure(packet.source)
             return []

@@ -94,16 +94,16 @@ class Router(ABC):
         """Gateways come first, so that the loss of their uplinks reverses none of their branches."""
         return root + (self._context.roster.get_role(root) is not Role.GATEWAY) * (ADDRESS_MASK + 1)
 
-    def _rank_route(self, neighbor: Neighbor) -> tuple[int, bool]:
+    def rank_route(self, neighbor: Neighbor) -> tuple[int, bool]:
         """Prefer an uplink, or else the best root; then a route to a coordinator."""
         root_rank = 0 if neighbor.has_uplink else self._rank_root(neighbor.root)
         return root_rank, self.command_reach.is_avoided(neighbor.address)
 
-    def _find_best_parent(self, candidates: Iterable[Neighbor], hysteresis: float, now_s: float) -> int:
+    def find_best_parent(self, candidates: Iterable[Neighbor], hysteresis: float, now_s: float) -> int:
         """Return the cheapest of the working `candidates` with the best rank, or 0."""
         ranks = [
             (
-                self._rank_route(neighbor),
+                self.rank_route(neighbor),
                 self.compute_path_cost(neighbor, now_s) - hysteresis * (neighbor.address == self.parent),
                 neighbor.address,
             )
