@@ -18,6 +18,7 @@ from support.simulation import call_node
 from ridgemesh.core.errors import StorageError
 from ridgemesh.core.radio_packet import PacketKind
 from ridgemesh.crypto.roster import Role
+from ridgemesh.daemon.api.mailbox import create_inbox_record
 from ridgemesh.daemon.feeds.timeline import _format_csv_row
 from ridgemesh.incident.assignments import (
     encode_members,
@@ -557,3 +558,18 @@ def test_removal_of_a_resent_marker_is_one_event_that_names_it(rig):
     remove_marker(rig.night.messenger, list_marker_ids(rig.night)[0], rig.now_s)
     removals = [row.text for row in list_timeline_rows(rig.night) if row.kind == "marker_removal"]
     assert removals == ["hazard at 46.50000, 7.50000 Cornice"]
+
+
+@pytest.mark.parametrize(("outage_s", "is_delayed"), [(0, False), (900, True)])
+def test_refilled_coordinator_marks_only_a_delayed_message_as_delayed(rig, outage_s, is_delayed):
+    rig.day.has_route = False
+    rig.day.send_message(rig.night, "Take over", is_private=False)
+    rig.advance_time(outage_s)
+    rig.day.has_route = True
+    rig.advance_time(300)
+    for _ in range(2):
+        (message,) = rig.night.store.list_inbox()
+        assert create_inbox_record(message, "command")["is_delayed"] == is_delayed
+        rig.night.database = open_database(":memory:")
+        rig.night.restart_messenger()
+        exchange_logs(rig.day, rig.night)

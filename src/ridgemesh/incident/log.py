@@ -44,6 +44,7 @@ from ridgemesh.messaging.model import (
 from ridgemesh.messaging.store import log_rows
 from ridgemesh.messaging.store.conversations import dismiss_urgent_message
 from ridgemesh.messaging.store.inbox_order import (
+    PROMPT_AGE_S_MAX,
     WrittenOrder,
     find_other_copy,
     raise_order_keys,
@@ -460,7 +461,8 @@ class IncidentLog:
         message = InboxMessage(
             0, message_id, COMMAND_RECIPIENT, *fields, clock_offset_s=offset_s, author=author
         )
-        saved_message = save_inbox_message(store, message, WrittenOrder(sent.order_key or 0, None, False))
+        is_prompt = received_at_s - sent.written_at_s <= PROMPT_AGE_S_MAX
+        saved_message = save_inbox_message(store, message, WrittenOrder(sent.order_key or 0, None, is_prompt))
         return [saved_message] if saved_message else []
 
     def _verify_proof(self, message: OutboxMessage, proof: StoredProof) -> bool:
