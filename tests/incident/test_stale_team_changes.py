@@ -10,6 +10,7 @@ from support.messaging import MemberNetwork
 from ridgemesh.core.errors import NotFoundError
 from ridgemesh.crypto.roster import Role
 from ridgemesh.incident.assignments import (
+    encode_members,
     list_assigned_members,
     list_teammates,
     read_assignment,
@@ -19,7 +20,7 @@ from ridgemesh.incident.assignments import (
 from ridgemesh.incident.team_changes import TEAM_EXPIRY_S, TeamService
 from ridgemesh.incident.team_snapshot import TeamSnapshot
 from ridgemesh.incident.timeline import Timeline
-from ridgemesh.messaging.model import COMMAND_RECIPIENT
+from ridgemesh.messaging.model import COMMAND_RECIPIENT, Notice, NoticeKind
 from ridgemesh.messaging.store.conversations import list_conversation_messages
 from ridgemesh.messaging.store.incidents import Incident
 from ridgemesh.messaging.versioned.kinds import TeamField
@@ -309,3 +310,31 @@ def test_any_changes_in_a_partition_converge_and_one_repetition_of_each_team_del
         assert read_team_names(member.messenger.context) == expected
         assert get_text(member) == get_text(member, rig.day)
         assert not name or rig.get_status(rig.day, member) == "delivered"
+
+
+def test_pending_notices_of_schema_7_are_delivered_and_a_later_change_supersedes_them():
+    rig = TeamRig()
+    members, notice_number = [rig.charlie, rig.delta], int(rig.get_utc_s() + 500) << 16
+    rig.day.has_route = False
+    # The second one only adds a member, and so raises the last bytes of the id for the first.
+    for recipient, count, step in (rig.charlie, 1, 7), (rig.charlie, 2, 90), (rig.delta, 2, 2**16):
+        listed = encode_members([rig.roster.read_record(member.short_address) for member in members[:count]])
+        notice = Notice(
+            NoticeKind.TEAM, (notice_number + step).to_bytes(6), "Track", team="Dogs", members=listed
+        )
+        rig.day.messenger.send_notice(
+            [recipient.identity.address], notice, rig.now_s, 3600, False, is_shared=True
+        )
+    rig.day.database.execute("DELETE FROM records")
+    rig.day.store.merge_saved_records()
+
+    def list_states():
+        return [(get_text(m), count_teammates(m), rig.get_status(rig.day, m)) for m in members]
+
+    assert list_states() == [(None, 0, "pending")] * 2
+    rig.day.has_route = True
+    rig.advance_time(120)
+    assert list_states() == [("Track", 1, "delivered")] * 2
+    rig.save_team(rig.day, "Dogs", text="Stop")
+    assert list_states() == [("Stop", 1, "delivered")] * 2
+    assert len(read_team(rig.charlie.messenger.context, "Dogs").get_values(TeamField.ASSIGNMENT)) == 1
