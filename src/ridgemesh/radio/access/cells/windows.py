@@ -38,9 +38,9 @@ _RESERVED_SLOT_COUNT = 1.7
 _RESERVED_SLOT_COUNT_PER_LEVEL = 1.2
 _RESERVED_SHARE_MAX = 0.24
 # Above these utilizations, a slot has room only for a location, and then only for a request.
-_MEDIUM_UTILIZATION = 0.45
-_HIGH_UTILIZATION = 0.95
-_HIGH_LEVEL = 1.5
+_MEDIUM_UTILIZATION = 0.35
+_HIGH_UTILIZATION = 0.8
+_HIGH_LEVEL = 2.5
 # A decoded slot needs this much of the window, with the collisions and empty slots around it.
 _ACCESS_WORK_S = 0.6
 _ACCESS_PACKET_WORK_S = 0.35
