@@ -21,7 +21,7 @@ from ridgemesh.core.radio_packet import NEARBY_ADDRESS, UPLINK_ADDRESS, Packet, 
 from ridgemesh.radio.access.cells.plan import RelayPlan
 from ridgemesh.radio.access.cells.timing import OffsetFilter
 from ridgemesh.radio.wire.cell_headers import CellHeader, PollHeader, ResponseHeader, SlotHeader
-from ridgemesh.radio.wire.frame import parse_frame
+from ridgemesh.radio.wire.frame import TAG_BYTES, parse_frame
 from ridgemesh.testbed.sim.medium import RadioLink
 
 CHAIN = "g0-r1-r2-h3 r2-h4 g0-h5"
@@ -180,6 +180,28 @@ def test_recorded_slot_is_rejected():
     assert len(mesh["g0"].list_payloads()) == 1
 
 
+@pytest.mark.parametrize("seed", [1, 2])
+def test_mutated_frames_with_valid_tags_raise_nothing(seed):
+    mesh = create_chain_mesh(seed=seed)
+    random, start_index = mesh.random, len(mesh.frames)
+    for sender, recipient in ("h3", "g0"), ("g0", "h4"), ("h3", "h4"), ("h5", "g0"):
+        mesh[sender].send_payload(mesh[recipient].short_address * (recipient != "g0"), bytes(40), seed == 2)
+    mesh.advance_time(40)
+    samples = [data for _, data in mesh.frames[start_index:]]
+    for _ in range(2500):
+        host, body = random.choice(list(mesh.hosts.values())), bytearray(random.choice(samples)[:-TAG_BYTES])
+        for _ in range(random.randint(1, 3)):
+            body[random.randrange(min(len(body), 20))] = random.choice(
+                [random.randrange(8), random.randrange(256)]
+            )
+        host.receive_frame(host.radio._authenticator.seal_frame(bytes(body), host.get_time_s()), 15)
+        mesh.advance_time(0.2)
+    assert not any(host.modem.counters["oversized"] for host in mesh.hosts.values())
+    assert all(
+        host.radio.get_status(host.get_time_s())["frames_received"] > 200 for host in mesh.hosts.values()
+    )
+
+
 def test_message_follows_a_handheld_that_has_left_its_cell():
     mesh = create_cell_mesh(f"{CHAIN} r1-h3", PARENTS, FREQUENCIES)
     move_handheld(mesh, "h3", "r1" if mesh["h3"].radio.parent == mesh["r2"].short_address else "r2")
@@ -258,7 +280,14 @@ def test_broadcasts_reach_a_handheld_in_another_cell():
 
 
 @pytest.mark.parametrize(
-    "parameters", [{"frequency_count": 2}, {"duty_cycle_percent": 10}, {"retune_s": None}]
+    "parameters",
+    [
+        {"frequency_count": 2},
+        {"duty_cycle_percent": 10},
+        {"retune_s": None},
+        {"mtu_bytes": 96},
+        {"bitrate_bps": 300},
+    ],
 )
 def test_radio_that_cannot_use_cells_refuses_a_plan(parameters):
     mesh = RadioMesh("g0-h1", parameters=RadioParameters(**{"frequency_count": 8} | parameters))

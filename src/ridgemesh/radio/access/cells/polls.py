@@ -69,9 +69,12 @@ def split_entries(
     entries: list[QueueEntry], sequence: int, history: int
 ) -> tuple[list[QueueEntry], list[QueueEntry]]:
     """Return the accepted and the lost `entries`. Bit i of `history` reports on frame `sequence - i`."""
-    taken = [
-        entry for entry in entries if history >> (sequence - entry.frame_ids[-1]) % POLL_SEQUENCE_MODULUS & 1
+    accepted_ids = [
+        ((sequence - index) % POLL_SEQUENCE_MODULUS).to_bytes()
+        for index in range(POLL_HISTORY_COUNT)
+        if history >> index & 1
     ]
+    taken = [entry for entry in entries if entry.frame_ids in accepted_ids]
     return taken, [entry for entry in entries if entry not in taken]
 
 
@@ -176,7 +179,9 @@ class Poller:
         station.load.activity_s[Activity.POLL_TIMEOUT] += now_s - self._poll_end_s
         self._failure_count += 1
         self._awaits_response = False
-        entries = [e for e in station.list_sent_entries(child.address) if e.frame_ids[-1] == child.sequence]
+        entries = [
+            e for e in station.list_sent_entries(child.address) if e.frame_ids == child.sequence.to_bytes()
+        ]
         has_emergency = any(entry.is_emergency for entry in entries)
         self._may_continue = self._failure_count <= (
             _EMERGENCY_RETRY_COUNT_MAX if has_emergency else _RETRY_COUNT_MAX

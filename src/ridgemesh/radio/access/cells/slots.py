@@ -241,9 +241,7 @@ class SlotClient:
             return data
         if not (is_granted or selected or omitted or inquiry_age_s):
             return None
-        request_bytes_max = min(
-            REQUEST_BYTES_MAX, self._context.parameters.mtu_bytes - SLOT_HEADER_BYTES - 10
-        )
+        request_bytes_max = min(REQUEST_BYTES_MAX, self._timing.frame_bytes_max - SLOT_HEADER_BYTES)
         header = SlotHeader(
             self.relay,
             self.window.sequence % SLOT_SEQUENCE_MODULUS,

@@ -12,6 +12,7 @@ from ridgemesh.radio.access.cells.congestion import CellCongestionControl
 from ridgemesh.radio.access.cells.modem import TunedModem
 from ridgemesh.radio.access.contention import ContentionAccess
 from ridgemesh.radio.access.interface import RadioParts
+from ridgemesh.radio.clock import compute_time_scale
 from ridgemesh.radio.link.estimator import Neighbor
 from ridgemesh.radio.wire.cell_headers import ResponseHeader
 from ridgemesh.radio.wire.frame import (
@@ -24,6 +25,8 @@ from ridgemesh.radio.wire.frame import (
 
 FREQUENCY_COUNT_MIN = 3
 
+_MTU_BYTES_MIN = 200  # A cell frame with a beacon and all its feedback.
+_TIME_SCALE_MAX = 1.5  # Windows and periods do not stretch on a slower radio.
 _CONTENTION_FRAME_TIMEOUT_S = 20.0
 _DWELL_S = 8.0  # On each frequency of a search.
 _SOLICITATION_TIMEOUT_S = 45.0
@@ -44,6 +47,8 @@ def supports_cells(parameters: RadioParameters) -> bool:
         parameters.frequency_count >= FREQUENCY_COUNT_MIN
         and parameters.can_retune
         and parameters.duty_cycle_percent == 100
+        and parameters.mtu_bytes >= _MTU_BYTES_MIN
+        and compute_time_scale(parameters) <= _TIME_SCALE_MAX
     )
 
 

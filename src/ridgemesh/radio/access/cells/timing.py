@@ -16,6 +16,7 @@ TRANSMIT_JITTER_S = 0.02  # The longest delay from a write to an idle modem unti
 GUARD_S = 0.035  # After each slot, for that delay and for the error of the handheld's clock.
 
 _PROCESSING_S = 0.02
+_RESERVED_BYTES = 4  # For two-byte relay addresses, a request, and padding.
 _OUTLIER_S = 0.15
 
 
@@ -23,6 +24,7 @@ class SlotTiming:
     def __init__(self, parameters: RadioParameters) -> None:
         self._parameters = parameters
         self.get_airtime_s = parameters.get_airtime_s
+        self.frame_bytes_max = parameters.mtu_bytes - _RESERVED_BYTES
         self.retune_s = parameters.retune_s or 0.0
         self.latency_max_s = parameters.latency_s + parameters.jitter_s + _PROCESSING_S
         # From the end of a frame, had it started when it was written, until any receiver can answer.
@@ -35,7 +37,7 @@ class SlotTiming:
         )
 
     def find_frame_bytes(self, duration_s: float) -> int:
-        return self._parameters.find_frame_bytes(duration_s)
+        return min(self._parameters.find_frame_bytes(duration_s), self.frame_bytes_max)
 
     def compute_slot_s(self, payload_bytes: int) -> float:
         return self.get_airtime_s(SLOT_HEADER_BYTES + payload_bytes) + GUARD_S

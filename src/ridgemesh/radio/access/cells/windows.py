@@ -74,15 +74,15 @@ class _WeakHandheld(NamedTuple):
 class _FrameBudget:
     """Collects the packets and grants of a cell frame while the frame and their slots fit `available_s`."""
 
-    def __init__(self, timing: SlotTiming, mtu_bytes: int, size_bytes: int, available_s: float) -> None:
-        self._timing, self._mtu_bytes, self._available_s = timing, mtu_bytes, available_s
+    def __init__(self, timing: SlotTiming, size_bytes: int, available_s: float) -> None:
+        self._timing, self._available_s = timing, available_s
         self.size_bytes, self.granted_s = size_bytes, 0.0
         self.grants: dict[int, int] = {}
 
     def add_item(self, size_bytes: int, handhelds: list[int], grant_bytes: int) -> bool:
         """Add `size_bytes`, and `grant_bytes` to the one slot of each of `handhelds`, or return False."""
         grants, granted_s, compute_slot_s = {}, self.granted_s, self._timing.compute_slot_s
-        grant_bytes_max = min(GRANT_BYTES_MAX, self._mtu_bytes - SLOT_HEADER_BYTES - 2)
+        grant_bytes_max = min(GRANT_BYTES_MAX, self._timing.frame_bytes_max - SLOT_HEADER_BYTES)
         for handheld in handhelds:
             previous_bytes = self.grants.get(handheld)
             grants[handheld] = min((previous_bytes or 0) + grant_bytes, grant_bytes_max)
@@ -93,7 +93,7 @@ class _FrameBudget:
                 granted_s -= compute_slot_s(previous_bytes)
         size_bytes += self.size_bytes
         if (
-            size_bytes > self._mtu_bytes
+            size_bytes > self._timing.frame_bytes_max
             or len(self.grants | grants) > GRANT_COUNT_MAX
             or self._timing.get_airtime_s(size_bytes) + granted_s > self._available_s
         ):
@@ -180,7 +180,7 @@ class CellServer:
             slot_count * timing.compute_slot_s(SLOT_PAYLOAD_BYTES[0]), _RESERVED_SHARE_MAX * (limit_s - now_s)
         )
         available_s = limit_s - now_s - timing.turnaround_s - reserved_s
-        budget = _FrameBudget(timing, station.context.parameters.mtu_bytes, size_bytes, available_s)
+        budget = _FrameBudget(timing, size_bytes, available_s)
         granted: set[int] = set()
         for request in requests:
             is_starved = not (request.attempt_count or is_full or granted)
@@ -304,7 +304,9 @@ class CellServer:
             station.load.record_work(_ACCESS_WORK_S + _ACCESS_PACKET_WORK_S * bool(frame.hops), now_s)
         self._record_margin(handheld, header, margin_db)
         if link.queue.contains_bytes(handheld.to_bytes(2)):
-            entries = [e for e in station.list_sent_entries(handheld) if e.frame_ids[-1] == header.sequence]
+            entries = [
+                e for e in station.list_sent_entries(handheld) if e.frame_ids == header.sequence.to_bytes()
+            ]
             link.settle_entries(entries, [], handheld, now_s)
         if header.inquiry_age_s:
             link.repeat_proofs(handheld, header.inquiry_age_s, now_s)
