@@ -166,14 +166,29 @@ def test_unconfirmed_share_is_repeated_ever_more_slowly():
     assert counts[0] >= 6 and 1 <= counts[1] <= 3
 
 
-def test_silent_relay_blocks_the_plan_and_is_named():
+def test_overload_that_silences_a_relay_does_not_block_its_own_cure():
     district = ReportingDistrict()
+    relay = district.addresses["relay1"]
+    district.deaf.add(relay)
+    district.advance_time(120)
+    assert district.shares == {}
+    district.advance_time(60)
+    assert district.shares.keys() == district.levels_db.keys() - {relay}
+    district.deaf.clear()
+    district.advance_time(300)
+    assert relay in district.shares
+
+
+def test_relay_that_is_silent_at_a_light_load_blocks_the_plan_and_is_named():
+    district = ReportingDistrict(load_per_hour=100)
     district.deaf.add(district.addresses["relay1"])
+    district.advance_time(500)
+    district.load_per_hour = 1200
     district.advance_time(600)
     status = district.get_status()
     assert (district.shares, status["state"], status["unreported"]) == ({}, "surveying", ["relay1"])
     district.deaf.clear()
-    district.advance_time(200)
+    district.advance_time(300)
     assert len(district.shares) == 4
 
 

@@ -33,6 +33,8 @@ _HEARTBEAT_INTERVAL_S = TREE_REPORT_INTERVAL_S
 _HEARTBEAT_TIMEOUT_S = 3.5 * _HEARTBEAT_INTERVAL_S
 _RETRY_INTERVAL_MIN_S, _RETRY_INTERVAL_MAX_S, _RETRY_GROWTH = 20.0, 300.0, 1.25
 _REQUEST_DELAY_S = 240.0  # A relay that has just started reports by itself.
+_SILENT_INTERVAL_S = 45.0  # That of the fifth request.
+_SURVEY_TIMEOUT_S, _UNREPORTED_SHARE_MAX = 150.0, 0.25
 _SETTLING_S = 60.0  # After a plan takes effect, the routes follow it.
 _REVIEW_INTERVAL_S = 600.0
 _DESIGN_RATE_PER_HOUR = 20  # Of a handheld. A plan for this peak also serves any lower load.
@@ -59,17 +61,18 @@ class PlanSupervisor:
         self._timebase_id = b""
         # The timebase, and each relay with whether it was a root, and displaced.
         self._reviewed_inputs: tuple[bytes, set[tuple[int, bool, bool]]] | None = None
-        self._standby_end_s = self._heartbeat_due_s = self._busy_s = -math.inf
+        self._standby_end_s = self._heartbeat_due_s = self._busy_s = self._idle_s = -math.inf
         self._settled_s = self._review_due_s = -math.inf
         self._retries: dict[int, tuple[float, float]] = {}  # The next attempt and the interval, by relay.
+        self._silent_relays: set[int] = set()  # They have ignored requests while the load was low.
 
     def receive_message(self, sender: int, message: bytes, now_s: float) -> None:
         """May raise `MalformedPacketError`."""
         if self._roster.get_role(sender) is Role.GATEWAY:
             self._table.receive_message(sender, message, now_s)
             if self.timer_s == math.inf:  # Hear all gateways, and any planner, first.
-                self._standby_end_s, self._busy_s = now_s + 1.5 * _HEARTBEAT_INTERVAL_S, now_s
-                self.timer_s = now_s
+                self._standby_end_s = now_s + 1.5 * _HEARTBEAT_INTERVAL_S
+                self.timer_s = self._busy_s = self._idle_s = now_s
         elif sender < self._own_address:
             self._standby_end_s = now_s + _HEARTBEAT_TIMEOUT_S
 
@@ -92,6 +95,8 @@ class PlanSupervisor:
         gateways = self._table.list_gateways(now_s)
         has_cells = self._table.has_cells(now_s)
         is_needed = now_s < self._busy_s + IDLE_TIMEOUT_S if has_cells else load_share >= 1
+        if not is_needed:
+            self._idle_s = now_s
         if now_s >= self._settled_s:
             self._update_shares(gateways, clock, sum(loads) if is_needed else None, has_cells, now_s)
         self._send_orders(gateways, is_needed, now_s)
@@ -111,12 +116,16 @@ class PlanSupervisor:
         displaced = self._table.find_displaced_relays(self.shares, now_s)
         inputs = (
             timebase_id,
-            {(relay, relay == gateway, relay in displaced) for relay, gateway in gateways.items()},
+            {
+                (relay, relay == gateway, relay in displaced)
+                for relay, gateway in gateways.items()
+                if relay in self._table.links
+            },
         )
         if load_per_hour is None:
             self.state, plan = "contention", None
-        elif gateways.keys() - self._table.links.keys():
-            self.state, self._review_due_s = "surveying", now_s  # A silent relay may be unable to retune.
+        elif not has_cells and self._is_survey_incomplete(gateways, now_s):
+            self.state, self._review_due_s = "surveying", now_s
             return
         elif now_s >= self._review_due_s or inputs != self._reviewed_inputs or self.state == "contention":
             self._reviewed_inputs, self._review_due_s = inputs, now_s + _REVIEW_INTERVAL_S
@@ -126,7 +135,11 @@ class PlanSupervisor:
         if plan:
             shares = plan.shares
         else:
-            shares = {relay: template._replace(root=relay) for relay in gateways} if has_cells else {}
+            shares = {
+                relay: template._replace(root=relay)
+                for relay in gateways.keys() & self._table.links
+                if has_cells
+            }
         if timebase_id != self._timebase_id or not shares:
             self.shares, self._timebase_id = {}, timebase_id
         if revisions := _select_changed_trees(self.shares, shares, displaced):
@@ -134,15 +147,22 @@ class PlanSupervisor:
             self._settled_s = now_s + notice_s + _SETTLING_S
             self._retries.clear()
 
+    def _is_survey_incomplete(self, gateways: dict[int, int], now_s: float) -> bool:
+        """Overload can silence a relay for good. One that is silent without it may be unable to retune."""
+        unreported = gateways.keys() - self._table.links.keys()
+        return bool(unreported) and (
+            now_s < self._idle_s + _SURVEY_TIMEOUT_S
+            or len(unreported) > _UNREPORTED_SHARE_MAX * len(gateways)
+            or not unreported.isdisjoint(self._silent_relays)
+        )
+
     def _create_plan(
         self, template: RelayPlan, load_per_hour: int, now_s: float
     ) -> tuple[str, CellPlan | None]:
         """Return the state, and the plan unless cells cannot work."""
         survey, previous = self._table.create_survey(now_s), self._table.get_arrangement(self.shares)
-        frequency_count = min(
-            FREQUENCY_COUNT_MAX,
-            *(self._table.links[relay].frequency_count for relay in survey.relay_levels_db),
-        )
+        counts = [self._table.links[relay].frequency_count for relay in survey.relay_levels_db]
+        frequency_count = min([FREQUENCY_COUNT_MAX, *counts])
         if frequency_count < FREQUENCY_COUNT_MIN:
             return "unsupported", None
         plan = create_plan(
@@ -181,6 +201,8 @@ class PlanSupervisor:
                     now_s + interval_s,
                     min(interval_s * _RETRY_GROWTH, _RETRY_INTERVAL_MAX_S),
                 )
+                if report is None and not is_needed and interval_s > _SILENT_INTERVAL_S:
+                    self._silent_relays.add(relay)
                 self._send_message(gateway, ADDRESS.pack(relay) + order, now_s)
 
     def get_status(self, now_s: float) -> dict[str, Any]:

@@ -136,8 +136,8 @@ class SurveyTable:
         return now_s < abandoned_s + _SUSPICION_S and returned_s < abandoned_s - _RECOVERY_S
 
     def create_survey(self, now_s: float) -> Survey:
-        """Each relay of `list_gateways` must have reported its links."""
-        gateways = self.list_gateways(now_s)
+        """Omit the relays that have not reported their links."""
+        gateways = {relay: via for relay, via in self.list_gateways(now_s).items() if relay in self.links}
         levels_db = {
             relay: {
                 peer: level_db for peer, level_db in self.links[relay].levels_db.items() if peer in gateways

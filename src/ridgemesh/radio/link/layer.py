@@ -23,7 +23,7 @@ from ridgemesh.core.radio_packet import NEARBY_ADDRESS, Packet, PacketKind
 from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.broadcast import is_broadcast_part
 from ridgemesh.radio.context import RadioContext
-from ridgemesh.radio.fragments import find_link_prefix, is_link_fragment, is_lookup_part
+from ridgemesh.radio.fragments import find_link_prefix, get_whole_kind, is_link_fragment, is_lookup_part
 from ridgemesh.radio.link.feedback import ACK_LIFETIME_S, INDICATION_COPY_COUNT, Feedback, create_indication
 from ridgemesh.radio.link.queue import (
     AWAITS_PROOF_FLAG,
@@ -121,7 +121,9 @@ def _has_frame_id(own_ids: bytes, frame_ids: Sequence[bytes]) -> bool:
 
 def is_new_message(packet: Packet) -> bool:
     """Return whether an upward packet is routine new work, which a node with a long backlog refuses."""
-    return packet.kind in _NEW_MESSAGE_KINDS and not (packet.is_emergency or is_link_fragment(packet))
+    return packet.kind in _NEW_MESSAGE_KINDS and not (
+        packet.is_emergency or is_link_fragment(packet) or get_whole_kind(packet) == PacketKind.PLAN
+    )
 
 
 def rank_entry(entry: QueueEntry) -> int:
