@@ -4,16 +4,30 @@ import json
 import re
 import socket
 import time
+from contextlib import closing
 from xml.etree.ElementTree import fromstring
 
 import gpxpy
 import pytest
 from support.api import invoke_command, send_request
 from support.inboxes import add_inbox_messages
-from support.processes import TIMEOUT_S, provision_member, reserve_port, start_command, wait_until
+from support.processes import (
+    TIMEOUT_S,
+    create_identity,
+    provision_member,
+    reserve_port,
+    start_command,
+    wait_until,
+)
 
 from ridgemesh.daemon.client import NodeClient
-from ridgemesh.messaging.model import Location, Marker, MarkerKind
+from ridgemesh.messaging.model import Location, Marker, MarkerKind, Notice, NoticeKind
+from ridgemesh.messaging.store.database import open_database
+from ridgemesh.messaging.store.messages import MessageStore
+from ridgemesh.messaging.store.versioned import merge_record
+from ridgemesh.messaging.versioned.core import WRITER_BYTES, VersionedRecord
+from ridgemesh.messaging.versioned.kinds import MemberField, RecordKind, TeamField
+from ridgemesh.node.layout import NodeLayout
 
 SUMMIT = {"lat": 46.55832, "lon": 7.83521}
 
@@ -139,3 +153,36 @@ def test_removed_marker_cannot_be_resent(directories):
     invoke_command(directories["Base"], "marker", "remove", marker["marker_id"])
     status, body = send_request(directories["Base"], "POST", f"/outbox/{message['message_id']}/resend", "{}")
     assert (message["status"], status) == ("failed", 400) and "was removed" in body["error"]
+
+
+@pytest.fixture
+def unused_port():
+    with reserve_port() as port:
+        yield port
+
+
+@pytest.mark.slow
+def test_commands_show_conflicting_orders_and_what_is_open_when_an_incident_closes(tmp_path, unused_port):
+    directory, member = (
+        provision_member(tmp_path / "base", "Base", unused_port),
+        create_identity("Team 1").address,
+    )
+    add_inbox_messages(directory, [(member, time.time() - 7200, Notice(NoticeKind.SOS, b"notice"))])
+    with closing(open_database(NodeLayout(directory).database)) as database:
+        for sequence, author, name, text in (1, "Air Desk", "Dogs", "Stop"), (2, "Base", "Hasty", "Descend"):
+            writer = create_identity(author).address[:WRITER_BYTES]
+            for record in (
+                VersionedRecord(RecordKind.MEMBER, member).write(MemberField.TEAM, name, writer, sequence),
+                VersionedRecord(RecordKind.TEAM, b"Hasty").write(
+                    TeamField.ASSIGNMENT, text, writer, sequence
+                ),
+            ):
+                merge_record(MessageStore(database), record)
+    with start_command("run", directory):
+        wait_until(NodeClient(directory).is_running)
+        output = invoke_command(directory, "team", "list").stdout
+        assert "assignment: Descend\n  CONFLICT, Air Desk concurrently assigned: Stop" in output
+        assert "assignment outdated, CONFLICT with Dogs" in output
+        invoke_command(directory, "incident", "open", "Search")
+        warnings = invoke_command(directory, "incident", "close").stderr.splitlines()
+    assert warnings == ["Warning: the SOS of Team 1 is still open.", "Warning: Hasty is overdue."]
