@@ -68,6 +68,9 @@ def test_node_that_receives_nothing_is_avoided_and_named_until_it_recovers(name,
     simulation.apply_event("set_links", node=name, links=one_way_links)
     simulation.advance_time(300)
     assert list_faults(simulation) == {name: "receiver_failed"}
+    simulation.advance_time(60)
+    gateway1 = simulation.nodes["gateway1"]  # The idle handheld0 has left gateway0 without being paged.
+    assert name != "gateway0" or gateway1.get_node_status()["handhelds"]["attached"] == 2
     for handheld in simulation.handhelds:
         assert_two_way_contact(simulation, handheld, simulation.coordinators[0], timeout_s=60)
     simulation.apply_event("set_links", node=name, links=own_links)

@@ -128,6 +128,8 @@ class LinkEstimator:
         self.interference = 0.0
         self.pinned_address = 0
         self._relay_heard_s = now_s  # Also by a frame that could not be verified.
+        self._handheld_heard_s = -math.inf
+        self._has_had_neighbor = False
         self.get_neighbor = self._table.get_record
 
     def __iter__(self) -> Iterator[Neighbor]:
@@ -163,7 +165,7 @@ class LinkEstimator:
         """Update the estimate for the relay that sent `frame`, and return the previous one."""
         advertisement, beacon = frame.advertisement, frame.beacon
         assert advertisement is not None
-        self._relay_heard_s = now_s
+        self._relay_heard_s, self._has_had_neighbor = now_s, True
         mean_db = math.nan if margin_db is None else margin_db
         if previous := self._table.get_record(frame.sender):
             _, heard_s, previous_db, reception, failure_count, _, sample_count, sequence = previous[:8]
@@ -309,6 +311,14 @@ class LinkEstimator:
         """Return whether this relay has no other in range, or a receiver that has failed."""
         is_silent = now_s - self._relay_heard_s > _JOINT_SILENCE_MIN_S * self._time_scale
         return is_silent and (not self._table or self.are_all_lost(now_s))
+
+    def record_handheld_frame(self, now_s: float) -> None:
+        self._handheld_heard_s = now_s
+
+    def receives_nothing(self, now_s: float) -> bool:
+        """Return whether this relay has lost all its neighbors, and hears no handheld either."""
+        is_silent = now_s - self._handheld_heard_s > _JOINT_SILENCE_MIN_S * self._time_scale
+        return self._has_had_neighbor and is_silent and self.hears_no_relay(now_s)
 
     def has_failed_receiver(self, neighbor: Neighbor, now_s: float) -> bool:
         """Return whether `neighbor` hears no relay, although this one hears it well."""

@@ -405,10 +405,8 @@ class HandheldRouter(Router):
         if best.has_uplink > registered.has_uplink:
             return best.heard_s > self._uplink_heard_s + registered.interval_s + _UPLINK_TIMEOUT_S
         gain = self.compute_path_cost(registered, now_s) - self.compute_path_cost(best, now_s)
-        return (
-            gain > _UPDATE_GAIN_MIN
-            and self.neighbors.compute_link_cost(registered, now_s) > _UPDATE_LINK_COST
-        )
+        is_link_poor = self.neighbors.compute_link_cost(registered, now_s) > _UPDATE_LINK_COST
+        return gain > _UPDATE_GAIN_MIN and (is_link_poor or registered.hears_no_relay)
 
     def _has_left(self, registered: Neighbor, now_s: float) -> bool:
         """A relay with a short interval is on a quiet channel, where it may send nothing but beacons."""
@@ -450,7 +448,7 @@ class HandheldRouter(Router):
         if (
             registered
             and self._appearance_s <= registered.heard_s
-            and self.neighbors.is_overdue(registered, now_s)
+            and (self.neighbors.is_overdue(registered, now_s) or registered.hears_no_relay)
         ):
             return min(self._compute_shared_window_s(), _FAILOVER_WINDOW_S)
         return _UPDATE_WINDOW_S

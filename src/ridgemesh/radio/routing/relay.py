@@ -30,6 +30,7 @@ _RELAY_CHECK_INTERVAL_S = 5.0
 _COST_PER_HANDHELD = 0.01  # Of a root, so that the trees take equal shares of the handhelds between them.
 _ROOT_COST_MEMORY_S = 300.0
 _DEGRADED_ROOT_COST = 10.0
+_SILENT_ROOT_COST = 32.0  # Only handhelds without another relay then use it, and so test its receiver.
 _SOLICITATION_COUNT = 3
 # Any root uses these. A fragment can be part of a broadcast.
 _TREE_KINDS = PacketKind.ATTACH, PacketKind.ROUTING, PacketKind.GROUP, PacketKind.FRAGMENT
@@ -104,6 +105,7 @@ class RelayRouter(Router):
     def create_advertisement(self, congestion_level: float, now_s: float) -> Advertisement:
         parent = self.neighbors.get_neighbor(self.parent)
         root_cost = self._root_cost + _DEGRADED_ROOT_COST * self.is_uplink_degraded
+        root_cost += _SILENT_ROOT_COST * self.neighbors.receives_nothing(now_s)
         cost = self.compute_path_cost(parent, now_s) if parent else root_cost
         code = self._selector.take_sequence_code(now_s)
         return Advertisement(self.has_uplink, cost, congestion_level, self.neighbors.interference, code)
@@ -188,6 +190,7 @@ class RelayRouter(Router):
         for handheld in self._last_hops.observe_frame(frame) if self._is_dense else ():
             self.beacons.request_immediate_paging(handheld, now_s)
         if frame.advertisement is None:
+            self.neighbors.record_handheld_frame(now_s)
             relay = frame.hops[0].next_hop if frame.hops else 0
             # A gateway learns over the backbone whether the frame arrived.
             if not self.has_own_uplink and self._context.is_relay(relay) and not self.tree.find_path(relay):
