@@ -83,6 +83,10 @@ def test_gateway_with_a_backlog_refuses_new_messages_but_no_emergency():
 )
 def test_node_further_along_takes_a_packet_that_its_next_hop_misses(sender, recipient, next_hop, listener):
     mesh = create_settled_mesh("g0-r1-r2-h3", 600, loss=0)
+    mesh.frames.clear()
+    while len({name for name, _ in mesh.frames}) < 3:  # No beacon then collides with the first attempt.
+        mesh.frames.clear()
+        mesh.advance_time(15)
     mesh.medium.set_links(sender, [RadioLink(sender, listener, 15, 0)])
     mesh.frames.clear()
     assert mesh.transfer_payload(sender, recipient, timeout_s=30)
