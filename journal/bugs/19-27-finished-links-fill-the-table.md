@@ -16,3 +16,6 @@ The gateway would then drop replies on a live link, which P5 covers, to admit an
 **Test.** `test_finished_links_make_room_for_the_next_direct_reply` in `tests/messaging/lxmf/test_link_lifetimes.py`, simulated. It fails without the fix. With the finder's script on real processes, the 25th reply took 14 s. `test_links_of_handhelds_that_are_off_make_room_too` is an expected failure.
 
 **Cost.** At a crowded gateway, two packets of 8 bytes for each accepted link, and a new handshake for the next reply on a closed one. Handhelds of earlier releases ignore the request.
+
+**Later.** The test passed by chance: on seeds 1-6 of d6b62f8c, three runs lost two to four replies. The requests waited behind the links' own packets until the table was full.
+They now have the rank of those packets, and a second request is sent only above 20 links. On seeds 1-8 no reply is lost. With two requests throughout, the last reply took over 30 s on five seeds, and now on two.

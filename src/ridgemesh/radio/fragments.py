@@ -14,6 +14,7 @@ from ridgemesh.radio.link.queue import PacketQueue, compute_digest
 from ridgemesh.radio.wire.frame import Hop
 
 _HEADER = struct.Struct(">B2sB")  # packet kind, transfer id, index and count - 1 in 4 bits each
+_CLOSE_REQUEST_PREFIX = b"\2\0\0\0"  # The type of a refusal, its reason and its retry time.
 _PATH_REQUEST_BYTES = 1 + ADDRESS_BYTES
 _REASSEMBLY_BYTES = 1024  # The largest packet at the smallest MTU, or the first halves of six others.
 _OUTSIDER_REPLY_KINDS = PacketKind.OUTSIDER_DATA, PacketKind.OUTSIDER_PROOF, PacketKind.LINK
@@ -84,6 +85,12 @@ def is_lookup_part(packet: Packet) -> bool:
     if packet.source == UPLINK_ADDRESS:
         return len(packet.payload) > _PATH_REQUEST_BYTES  # A refusal and an announce request are shorter.
     return len(packet.payload) == _PATH_REQUEST_BYTES
+
+
+def is_close_request(packet: Packet) -> bool:
+    """Return whether `packet` is a refusal for a full table without a retry time, which closes a link."""
+    is_control = packet.kind is PacketKind.GATEWAY_CONTROL and packet.source == UPLINK_ADDRESS
+    return is_control and packet.payload.startswith(_CLOSE_REQUEST_PREFIX)
 
 
 def get_whole_kind(packet: Packet) -> int:

@@ -33,7 +33,7 @@ from ridgemesh.radio.wire.addresses import parse_addresses
 _PATH_REQUESTER_COUNT_MAX = 4
 # At least 900 s. By then a handheld has sent on an accepted link, which renews it, or has discarded it.
 _ACCEPTED_LINK_TICKS = 4
-_CLOSE_REQUEST_COUNT = 2  # For each accepted link, so that a crowded table empties.
+_SINGLE_CLOSE_LINK_COUNT_MAX = 20  # Above this, each accepted link brings two requests, so the table empties.
 _RECENT_REPLY_TICKS = REPLY_LIFETIME_TICKS - 1  # The sender of an older packet has retried by itself.
 
 
@@ -283,7 +283,8 @@ class OutboundForwarder:
         A link may be in use, or its handheld off, so the choice is random.
         """
         links = self._whitelist.list_crowded_links()
-        for link_id, entry in self._random.sample(links, min(len(links), _CLOSE_REQUEST_COUNT)):
+        request_count = 2 if len(links) > _SINGLE_CLOSE_LINK_COUNT_MAX else 1
+        for link_id, entry in self._random.sample(links, min(len(links), request_count)):
             request = payloads.Refusal(payloads.RefusalReason.TABLE_FULL, 0, link_id[: payloads.PREFIX_BYTES])
             self._router.send_to_handheld(payloads.create_inbound_packet(entry.handheld, request), now_s)
 

@@ -4,7 +4,7 @@ import math
 
 from ridgemesh.core.radio_packet import PROBE_BYTES_MAX, PacketKind
 from ridgemesh.radio.context import RadioContext
-from ridgemesh.radio.fragments import is_link_fragment, is_lookup_part, is_outsider_content
+from ridgemesh.radio.fragments import is_close_request, is_link_fragment, is_lookup_part, is_outsider_content
 from ridgemesh.radio.link.layer import LinkLayer, needs_ack, rank_entry
 from ridgemesh.radio.link.queue import QueueEntry, compute_age_s
 from ridgemesh.radio.wire.frame import encode_hop
@@ -46,7 +46,8 @@ def _rank_with_age(
     """Old downward packets that were never transmitted precede proofs and retries, the oldest first.
 
     A flood's backlog is that old, so link packets precede them too, in their order of arrival.
-    So does the first transmission of an outsider's proof or a path response, for which an outbox waits.
+    So does the first transmission of an outsider's proof or a path response, for which an outbox waits,
+    and of a request to close a link, for which the next link waits.
     The retry of an outsider's fragment keeps its turn, or later fragments evict the rest from reassembly.
     Starved probes follow all other old packets, because there can be one for each handheld.
     So do all old probes under a low duty cycle, where the next frame is minutes away.
@@ -59,7 +60,7 @@ def _rank_with_age(
         return min(rank_entry(entry), 1), -math.inf
     is_awaited = entry.kind == PacketKind.OUTSIDER_PROOF or (
         entry.kind in (PacketKind.GATEWAY_CONTROL, PacketKind.FRAGMENT)
-        and is_lookup_part(link.queue.read_packet(entry))
+        and any(is_match(link.queue.read_packet(entry)) for is_match in (is_lookup_part, is_close_request))
     )
     if is_awaited and entry.is_unsent_downward and context.parameters.allows_overtaking:
         return min(rank_entry(entry), 1), -math.inf
