@@ -11,6 +11,7 @@ from ridgemesh.radio.wire.frame import Hop, encode_hop
 
 # An answer counts as this much older, and so does a packet whose exchange crosses the radio four times.
 _PRIORITY_S = 17.0
+_PLAN_PRIORITY_S = 300.0
 _MEMBER_KINDS = PacketKind.MESSAGE, PacketKind.PROOF
 _ANSWER_KINDS = PacketKind.PROOF, PacketKind.OUTSIDER_PROOF, PacketKind.LINK
 # As items of a handheld's frame.
@@ -37,6 +38,8 @@ def create_candidate(context: RadioContext, link: LinkLayer, entry: QueueEntry, 
     )
     age_s = compute_age_s(entry.queued_stamp, now_s)
     age_s += _PRIORITY_S * ((entry.kind in _ANSWER_KINDS) + has_long_path)
+    if get_whole_kind(hop.packet) == PacketKind.PLAN:  # It may end the overload that would delay it.
+        age_s += _PLAN_PRIORITY_S
     size_bytes = len(encode_hop(hop, context.own_address, is_handheld(context.own_address), True))
     return Candidate((not entry.is_emergency, -age_s), entry, hop, size_bytes)
 
