@@ -221,3 +221,50 @@ These statements in `feeds.md` became weaker, for behavior that was already so.
 The TAK feed needs a correct clock, and its SOS does not follow a standby coordinator's private fixes. A slow clock can let an old fix through to CalTopo.
 
 After that review, existing tests changed only by optional parameters of three helpers, by moving two more to module level, and by a further parameter of `send_report`. No assertion changed. The model that merged those changes, and wrote none of them, checked that.
+
+## Changes after d6b62f8c
+
+A model read each change that removes or alters a line of an existing test, a rig or the promise checker. It wrote only those of the last table, which still need another reviewer.
+
+### Weaker or deleted
+
+| Test | Change | Was the old one wrong? |
+| --- | --- | --- |
+| `promises/test_stability.py`, bursts of emergencies | "The median of 31 seeds is no slower than routine" became two confidence bounds, which allow 10 to 50 s. The run on three seeds is gone. Three expected failures now pass for that reason alone. The deadlines are unchanged. | Yes for `sos-12`, where the true difference is about 0 and the sign was chance. Not shown for `sos-30`, which passed with medians of −3 to −11 s and may now become up to 25 and 50 s slower unnoticed. |
+| `upgrade/test_downgrade.py` | Deleted. | No. The guide still describes the return to an earlier release, and nothing tests it now. Both tests passed once against d6b62f8 during this review. |
+| `messaging/delivery/test_command.py`, `incident/test_upgrade_processes.py` | With a roster from before 0.2.0, a message to `command` is refused or waits until `district upgrade`, where it was delivered. A new SOS must still arrive. | No, the feature was removed. The new tests are strict about what remains, but an SOS that was pending at the upgrade now waits. |
+| `daemon/test_feed_failures.py`, `test_feeds.py`, `test_tak_tls.py` | Feeds carry only positions that were sent to `command`. Five tests of private fixes became two, and four expected failures went with the feature. | No, the feature was removed. The new tests cover both servers, both orders, a wrong clock and a restart. An SOS to `command` now stays at the last shared position. |
+| `messaging/test_order_recovery.py`, `gateway/test_stock_retries.py`, `upgrade/test_radio_version.py` | Two tests of peers of earlier releases are deleted, one no longer fixes header bytes, and recorded frames of protocol 2 replace those of protocol 1. | No, but all nodes upgrade together, and stored data is not concerned. |
+| `incident/test_resent_team_report.py` | The superseding notice has no versioned record. | No. The assertions are unchanged, but that case now covers only a notice in the earlier form. |
+
+### The checker
+
+| Change | Verdict |
+| --- | --- |
+| P1 and P2 for `command`, shared messages and SOS | Stricter. The signer must have shown and saved the message, each node may show it once, and an outcome at another node is a violation. |
+| P4: a relay that an upward packet or a relay's report names counts as mentioned. | It admits more, but only relays and gateways, and only from frames that this gateway received. That is a mention by the radio side. |
+| P4: a gateway's own link report, and the kind `PLAN` | A new kind of packet, held to the members' rule. The report must parse, go upward and name only relays. |
+| P4: an announce that a flood replays counts as a backbone packet. | As strict. The gateway did receive it, and the destination and the request must still have been mentioned. |
+| P5: the end of a deferral keeps a copy that another gateway has queued. | The old rule was wrong: it forgot a copy that was still on its way. A scripted test has the case. |
+
+### As strict or stricter
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| `gateway/test_paths.py` | A move within a second of a reply goes to the lower short address. | The old expectation was wrong, since the release already had that rule. One named gateway must still transmit, on the same seeds. |
+| `promises/test_privacy.py` | It reads what nodes send to the hub, and not what gateways send and receive. | Stricter: it also sees packets that the hub passes to nobody. |
+| `node/test_backbone_endpoint.py` | It waits 60 s instead of 70. | As strict. A retry could fall into the old interval; the exact list of cipher modes is unchanged. |
+| `backbone/test_stock_client.py` | It requests the client's path. | As strict about the client. |
+| `incident/test_field_work.py`, `test_stale_team_changes.py`, `test_shared_views.py` | Ported to versioned records. Two concurrent changes now merge. | Stricter: they also assert the merged text and members, and the case of an ignored list is kept with two lists. |
+| `incident/test_sos_ends.py`, `test_restored_sos.py`, `test_shared_views.py`, `test_stale_team_changes.py`, `gateway/test_reply_handover.py` | Nine expected failures must now pass. | Stricter. |
+| `incident/test_services.py`, `radio/test_frame.py`, `support/wire_strategies.py`, `messaging/store/test_table_damage.py` | They follow new formats. `SOS_OPEN` and `PLAN` are new, and have no code of their own to draw. | As strict. |
+| `incident/test_log_processes.py`, `backbone/test_reassigned_short_address.py`, `daemon/test_tracker.py`, `testbed/test_field.py`, `test_docs.py`, the rigs | Moved text, changed constructors and more pages. | As strict. |
+
+### Written by the reviewer
+
+| Test | Change |
+| --- | --- |
+| `daemon/test_serial_modems.py` | A MeshCore error 7 with one frame pending counts as dropped output and not as a failed frame; a new test has the case of two. The test without a battery sensor asks for the battery in each poll, as the driver used to. |
+| `support/serial_devices.py` | The MeshCore stand-in answers the airtime query, and stores only the two real settings. |
+| `testbed/test_modems.py` | The expected latency depends on the modem. |
+| The checker, P5 | Only frames on a gateway's own frequency explain a wait in its modem. With one frequency nothing changes. |
