@@ -180,6 +180,24 @@ def test_picture_outlives_a_store_that_has_wrapped_around(monkeypatch):
     assert 400 < get_log_status(night)["entry_count"] < 1500
 
 
+@pytest.mark.parametrize("damaged_index", range(2))
+def test_damaged_checkpoint_does_not_hide_its_other_copy(damaged_index):
+    simulation = create_lone_district(gateway_count=2)
+    day, night = simulation.coordinators
+    raise_alert(simulation, simulation.handhelds[0])
+    simulation.advance_time(35)
+    stop_nodes(simulation, day, *simulation.handhelds, *simulation.gateways)
+    for index, gateway in enumerate(simulation.gateways):
+        data = gateway.host.log_flash.data
+        slot_bytes = len(data) // 16
+        data[2 * slot_bytes : 2 * slot_bytes + PAGE_BYTES] = bytes(PAGE_BYTES)  # Only checkpoints remain.
+        data[slot_bytes + 100] ^= index == damaged_index
+        simulation.restart_node(gateway)
+    simulation.advance_time(20)
+    start_coordinator(simulation, night)
+    assert list_alert_states(night) == ["open"]
+
+
 @pytest.mark.parametrize("lost_index", range(3))
 def test_alert_outlives_the_store_of_any_gateway_without_an_overlap_of_shifts(lost_index):
     simulation = create_lone_district(gateway_count=3)

@@ -19,7 +19,7 @@ from ridgemesh.gateway.peers.owners import compute_rank
 from ridgemesh.incident.log import IncidentLog
 from ridgemesh.incident.log_entries import HISTORY_TYPES, compute_message_key, list_outcome_keys
 from ridgemesh.incident.streams.links import SendMessage, create_request_id
-from ridgemesh.incident.streams.sealing import OutdatedRosterError, Sealer
+from ridgemesh.incident.streams.sealing import CHECKPOINT_BYTES_MAX, OutdatedRosterError, Sealer
 from ridgemesh.incident.streams.store_reader import Store, StoreReader
 from ridgemesh.incident.streams.store_writer import COPY_COUNT
 from ridgemesh.incident.streams.stream_log import StreamLog
@@ -60,7 +60,8 @@ class Checkpoints:
         self._context, self._log, self._streams = context, log, streams
         self._sealer, self._reader, self._send_message = sealer, reader, send_message
         self._transfers: dict[int, _Transfer] = {}  # By gateway.
-        self._known_ids = {0}  # Of the checkpoints that this boot has read, written or rejected.
+        self._known_ids = {0}  # Of the checkpoints that this boot has read or written.
+        self._rejected_labels: set[tuple[int, CheckpointLabel]] = set()  # With their gateways.
         self._unmerged_bodies: list[bytes] = []
         self._merge_due_s = math.inf
         self._state_row_ids: list[int] = []  # Of the entries that are state and no message.
@@ -124,7 +125,11 @@ class Checkpoints:
         if isinstance(response, CheckpointProgress):
             transfer.offset = response.size_bytes
         elif response.label != transfer.label:  # The gateway has a newer one.
-            transfer.label, transfer.data, transfer.offset = response.label, b"", 0
+            transfer.label, transfer.data, transfer.offset = (
+                self._check_label(gateway, response.label),
+                b"",
+                0,
+            )
         else:
             transfer.data += response.data
             transfer.offset = len(transfer.data)
@@ -137,7 +142,7 @@ class Checkpoints:
             del self._transfers[gateway]
             self._reader.request_poll(gateway, now_s)
             if not transfer.is_write:
-                self._open_checkpoint(transfer, now_s)
+                self._open_checkpoint(gateway, transfer, now_s)
 
     def handle_timer(self, now_s: float) -> None:
         for gateway, transfer in list(self._transfers.items()):
@@ -161,12 +166,17 @@ class Checkpoints:
     def _list_labels(self) -> dict[int, CheckpointLabel]:
         stores = self._reader.stores.items()
         return {
-            gateway: store.summary.checkpoint
+            gateway: self._check_label(gateway, store.summary.checkpoint)
             for gateway, store in stores
             if store.summary and store.is_responsive and store.summary.checkpoint_bytes_max
         }
 
-    def _open_checkpoint(self, transfer: _Transfer, now_s: float) -> None:
+    def _check_label(self, gateway: int, label: CheckpointLabel) -> CheckpointLabel:
+        """A damaged or forged checkpoint counts as none, so that it hides no other and is replaced."""
+        is_rejected = label.size_bytes > CHECKPOINT_BYTES_MAX or (gateway, label) in self._rejected_labels
+        return CheckpointLabel() if is_rejected else label
+
+    def _open_checkpoint(self, gateway: int, transfer: _Transfer, now_s: float) -> None:
         try:
             self._unmerged_bodies += self._sealer.open_checkpoint(transfer.label.checkpoint_id, transfer.data)
             self._merge_due_s = now_s
@@ -174,7 +184,10 @@ class Checkpoints:
             return
         except MalformedPacketError:
             self._reader.rejected_record_count += 1
-        self._known_ids.add(transfer.label.checkpoint_id)
+            self._rejected_labels.add((gateway, transfer.label))
+            self.read_newest(-1)
+        else:
+            self._known_ids.add(transfer.label.checkpoint_id)
 
     def _send_window(self, gateway: int, store: Store, transfer: _Transfer, now_s: float) -> None:
         transfer.request_id = request_id = create_request_id(now_s)

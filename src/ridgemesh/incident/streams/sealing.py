@@ -23,11 +23,11 @@ from ridgemesh.gateway.log_store.parts import PART_DATA_BYTES_MAX, RecordPart
 from ridgemesh.incident.streams.stream_log import StreamEntry
 
 BODY_BYTES_MAX = PART_DATA_BYTES_MAX - SIGNATURE_BYTES - 16 - 3  # Of all entries in a record of one part.
+CHECKPOINT_BYTES_MAX = 2**26  # Also before compression.
 
 _RECORD_DOMAIN = b"ridgemesh log record 1"
 _CHECKPOINT_DOMAIN = b"ridgemesh log checkpoint 1"
 _GENERATION_BYTES = 2
-_CHECKPOINT_BYTES_MAX = 2**26  # Before compression.
 _BODIES_DECODER = msgpack.Decoder(list[bytes])
 
 
@@ -80,7 +80,7 @@ class Sealer:
         generation, author = int.from_bytes(header[ADDRESS_BYTES:]), header[:ADDRESS_BYTES]
         compressed = self._open_bytes(context, generation, author, data[len(header) :])
         try:
-            plaintext = zlib.decompressobj().decompress(compressed, _CHECKPOINT_BYTES_MAX)
+            plaintext = zlib.decompressobj().decompress(compressed, CHECKPOINT_BYTES_MAX)
         except zlib.error as error:
             raise MalformedPacketError(f"{checkpoint_id=} cannot be decompressed: {error}") from error
         return decode_message(_BODIES_DECODER, plaintext)
