@@ -20,7 +20,7 @@ from support.stream_log import (
 
 from ridgemesh.gateway.log_store.ring import PAGE_BYTES
 from ridgemesh.incident.sos import SosService
-from ridgemesh.incident.streams.publisher import Publisher
+from ridgemesh.incident.streams.publisher import PEER_TIMEOUT_S, Publisher
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, Location
 from ridgemesh.messaging.store.database import open_database
 from ridgemesh.messaging.store.positions import list_newest_positions
@@ -185,7 +185,7 @@ def test_damaged_checkpoint_does_not_hide_its_other_copy(damaged_index):
     simulation = create_lone_district(gateway_count=2)
     day, night = simulation.coordinators
     raise_alert(simulation, simulation.handhelds[0])
-    simulation.advance_time(35)
+    simulation.advance_time(PEER_TIMEOUT_S + 35)  # Until then, `night` may count as the checkpoints' writer.
     stop_nodes(simulation, day, *simulation.handhelds, *simulation.gateways)
     for index, gateway in enumerate(simulation.gateways):
         data = gateway.host.log_flash.data
