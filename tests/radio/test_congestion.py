@@ -61,3 +61,14 @@ def test_burst_of_emergencies_widens_the_window_until_it_ends(handheld_count, is
     assert control.is_expedited(True, 20) == (handheld_count == 1)
     assert control.get_window_s(200) == 0
     assert control.is_expedited(True, 200)
+
+
+@pytest.mark.parametrize(("handheld_count", "is_expedited"), [(3, True), (20, False)])
+def test_overload_expedites_all_emergencies_but_those_of_a_burst(handheld_count, is_expedited):
+    control = CongestionControl(create_context(FIRST_HANDHELD), LOADED_ROUTE, 0)
+    for index in range(handheld_count):
+        control.emergencies.record_emergency(FIRST_HANDHELD + index, index)
+    control.record_overload(20)
+    assert control.is_expedited(True, 20) == is_expedited
+    assert not control.is_expedited(False, 20)
+    assert not control.is_expedited(True, 90)

@@ -38,6 +38,8 @@ _FIRST_WINDOW_SHARE = 0.5
 _RETRY_WINDOW_S = 2.0
 _EMERGENCY_SHARE = 0.25  # Of a single emergency's backoff.
 _EMERGENCY_LEVEL_MAX = 3.0
+_OVERLOAD_LEVEL = 3.0
+_OVERLOAD_MEMORY_S = 60.0
 _EMERGENCY_ACK_DELAY_S = 0.7
 _EMERGENCY_ACK_TIMEOUT_S = 2.2
 _CELL_ACK_DELAY_S = 3.5
@@ -90,6 +92,7 @@ class CongestionControl:
         self._retry_share_target = (
             _RETRY_SHARE_TARGET if parameters.is_persistence_honored else _FIRMWARE_RETRY_SHARE_TARGET
         )
+        self._overload_end_s = -math.inf
         self.takes_turns = False  # As of the last frame that was due.
         self._level_max = _LEVEL_MAX if parameters.is_persistence_honored else _FIRMWARE_LEVEL_MAX
         self._access_delay_s = context.access_delay_s
@@ -142,8 +145,21 @@ class CongestionControl:
         self._updated_s = now_s
 
     def is_expedited(self, is_emergency: bool, now_s: float) -> bool:
-        """Every privilege costs airtime, and so would slow a burst of emergencies."""
-        return is_emergency and self.emergencies.is_single(now_s)
+        """Every privilege costs airtime, and so would slow a burst of emergencies.
+
+        In an overload, routine timers would be too slow for any emergency, so only a burst loses them.
+        """
+        if not is_emergency or self.emergencies.is_single(now_s):
+            return is_emergency
+        is_overloaded = self.has_overloaded_relay(now_s) or self.get_level(now_s) >= _OVERLOAD_LEVEL
+        return is_overloaded and not self.emergencies.has_many_senders(now_s)
+
+    def has_overloaded_relay(self, now_s: float) -> bool:
+        return now_s < self._overload_end_s
+
+    def record_overload(self, now_s: float) -> None:
+        """Note that a relay in range, or this one, is full or saturated."""
+        self._overload_end_s = now_s + _OVERLOAD_MEMORY_S * self._context.time_scale
 
     def get_window_s(self, now_s: float, is_emergency: bool = False) -> float:
         relay_unit_s = _DENSE_RELAY_WINDOW_S if self.takes_turns else _RELAY_WINDOW_S

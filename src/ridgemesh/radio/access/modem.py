@@ -74,13 +74,13 @@ class Modem:
         self._estimated_end_s = math.inf
         self._congested_timeout_s = 0.0
         self._timeout_s = math.inf  # Finite while a frame is in the modem.
-        self.airtime_s = 0.0
+        self.airtime_s = self._frame_airtime_s = 0.0
         self._deferral = None if context.parameters.is_persistence_honored else Deferral(context)
         self._congested_end_s = self._deferral_end_s = -math.inf  # Neither delays an emergency.
         self._get_emergency_due_s = get_emergency_due_s
 
     @property
-    def _reports_ready(self) -> bool:
+    def reports_ready(self) -> bool:
         return self._ready_credit > 0
 
     @property
@@ -94,6 +94,10 @@ class Modem:
     def request_frame_bytes(self, now_s: float) -> int:
         """Return the size that a frame may have now, which is 0 if the duty cycle forbids one."""
         return self.limiter.request_frame_bytes(now_s) if self.limiter else self._context.parameters.mtu_bytes
+
+    def measure_access_delay_s(self, now_s: float) -> float | None:
+        """Return how long the frame that READY reports at `now_s` waited for the channel, if there is one."""
+        return now_s - self._sent_s - self._frame_airtime_s if self._timeout_s < math.inf else None
 
     def needs_confirmation(self, now_s: float) -> bool:
         """Return whether the next frame should ask the handhelds in range to acknowledge it."""
@@ -115,15 +119,16 @@ class Modem:
             self.limiter.charge_frame(len(frame), now_s)
         airtime_s = parameters.get_airtime_s(len(frame))
         self.airtime_s += airtime_s
+        self._frame_airtime_s = airtime_s
         self._airtime_share *= math.exp((self._sent_s - now_s) / CSMA_AIRTIME_WINDOW_S)
-        delay_s = _READY_TIMEOUT_S if self._reports_ready else _ACCESS_DELAY_ESTIMATE_S
+        delay_s = _READY_TIMEOUT_S if self.reports_ready else _ACCESS_DELAY_ESTIMATE_S
         delay_s = (
             delay_s * self._context.time_scale
             + sum(parameters.get_access_delay_range_s(self._airtime_share)) / 2
         )
         self._airtime_share, self._sent_s = self._airtime_share + airtime_s / CSMA_AIRTIME_WINDOW_S, now_s
         self._estimated_end_s = min(now_s + delay_s, self._estimated_end_s) + airtime_s
-        if not self._reports_ready:
+        if not self.reports_ready:
             frame_id = _UPDATE_FRAME_ID if is_update_frame(frame) else get_frame_id(frame)
             frames = _SentFrame(frame_id, now_s, airtime_s), *self._unconfirmed_frames
             self._unconfirmed_frames = frames[:_UNCONFIRMED_COUNT_MAX]
@@ -142,7 +147,7 @@ class Modem:
         if not context.parameters.is_persistence_honored:
             return math.inf
         delays_s = _GATEWAY_FLUSH_DELAYS_S if context.role is Role.GATEWAY else _FLUSH_DELAYS_S
-        return delays_s[not self._reports_ready] * context.time_scale
+        return delays_s[not self.reports_ready] * context.time_scale
 
     def flush_frames(self, now_s: float) -> None:
         """At `flush_due_s`, turn carrier sense off until the next frame. An empty modem is unaffected."""
@@ -172,7 +177,7 @@ class Modem:
 
     def record_reception(self, airtime_s: float) -> None:
         """Without READY, allow for the time in which a received frame kept the modem from transmitting."""
-        if not self._reports_ready:
+        if not self.reports_ready:
             self._estimated_end_s += airtime_s
             self._timeout_s = max(self._timeout_s, self._estimated_end_s)
 

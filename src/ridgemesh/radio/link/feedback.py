@@ -46,6 +46,10 @@ class Feedback:
         self._acks.store_records([_Ack(neighbor, frame_id, 0), *others])
         self.due_s = min(self.due_s, due_s)
 
+    def request_frame(self, due_s: float) -> None:
+        """Have a frame leave by `due_s`, even if it is empty."""
+        self.due_s = min(self.due_s, due_s)
+
     def add_indication(self, handheld: int) -> None:
         """Name `handheld`, whose proof has just been sent. That makes further acknowledgements needless."""
         indication = create_indication(handheld)
