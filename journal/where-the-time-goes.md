@@ -70,6 +70,59 @@ No node is slower than another in the simulator, and these runs have no faults. 
 
 **Nodes mostly wait, so their coordination must change.** Sending is a quarter of the time up to p90, and computing and disk are 1%. Shorter frames or faster code cannot remove the 64% that is waiting, nor the collisions that make the tail.
 
+### On real processes
+
+`ridgemesh cluster --breakdown` ran seed 3201 at 4,000/h on 661 processes, once, with a warm-up of 900 s and 420 measured seconds. It used loopback and Python 3.14, on 32 cores that other work kept at a load average of 30 to 142.
+The testbed was late for 0.5% of the time, which is valid, and at most 3 s. The simulator then replayed the same file. Neither run broke a promise.
+
+| 462 messages | Real processes | Simulator |
+| --- | --- | --- |
+| On time | 99.8% | 99.8% |
+| Time to proof in s: p50 / p90 / p99 / last | 4.7 / 25 / 103 / 234 | 4.3 / 23 / 77 / 132 |
+| Percent up to p90: sending / latency | 25 / 15 | 26 / 15 |
+| Waiting to retry a hop / for the channel / in a queue | 27 / 24 / 5 | 28 / 22 / 5 |
+| In gateways and coordinators, with real computing and disks | 5 | 4 |
+| Backbone bytes for each message | 337 kB | 555 kB |
+
+Real hosts add little. The tails differ, but each is five messages. The simulator overstates the coordinators' bytes; the cause was not traced.
+
+## Cells on eight frequencies, at a5d53f81
+
+These simulated runs have the same districts at 12,000/h, with two switches on: a coordinator plans the cells over the air, and the coordinators use the stream log. No run broke a promise.
+
+```sh
+RIDGEMESH_STREAM_LOG=1 python benchmarks/time_breakdown.py --seeds 3201-3203 --load 12000 --frequencies 8 --plan-cells --field --command --duration 1800 --drain 300
+```
+
+| Seconds: p50 / p90 / p99 / last | 12,000/h, 17,947 messages | Limit |
+| --- | --- | --- |
+| On time, by seed | 99.3%, **98.0%**, 99.6% | |
+| **Time to proof** | **25 / 51 / 122 / unproven** | **3.2 / 4.8 / 7.6 / 10** |
+| Outbox | 4.0 / 17 / 73 / unproven | 0 |
+| First hop | 0.6 / 3.4 / 26 / 1,616 | 0.6 / 0.7 / 1.5 / 1.5 |
+| Relay hops, for 72% | 8.9 / 21 / 37 / 314 | 0.7 / 1.5 / 2.9 / 4.3 |
+| Backbone and save | 0.2 / 0.2 / 1.8 / 225 | 0.2 |
+| The proof on the backbone | 0.2 / 0.2 / 0.2 / 424 | 0.2 |
+| The proof's hops before the last | 12 / 17 / 37 / 345 | 0.9 / 1.7 / 3.4 / 4.3 |
+| The proof's last hop | 3.0 / 8.0 / 21 / 195 | 0.9 / 0.9 / 1.0 / 1.0 |
+| **Percent of the time: up to p90 / slowest 1%** | | |
+| Sending, with lost attempts | 15 / 1 | |
+| Modem and backbone latency | 5 / 0 | |
+| Waiting for a slot or poll, on an idle channel | **37** / 7 | |
+| The same on a busy channel | 14 / 3 | |
+| Waiting behind the node's other packets, or never sent | 23 / **60** | |
+| Waiting to retry a lost hop | 5 / 7 | |
+| Waiting for an end-to-end retry, or at another gateway | 0 / 20 | |
+| **Percent of the busiest relay's time, by seed** | | |
+| Its own payloads, proofs and headers | 39, 49, 36 | |
+| Control; retries | 8, 8, 9; 6, 10, 5 | |
+| Collisions | 1, 2, 1 | |
+| Idle | 44, 28, 47 | |
+
+Collisions are gone, and the busiest relay does useful work for four to six times as much of its time. The price is the typical message, at eight times its limit: it takes 3.5 hops instead of 2.7, and waits for its turn at each.
+The tail is no longer a neighborhood but two senders. `handheld296` and `handheld588` of seed 3202, beside the busiest relay, hold 68% of the slowest 1%'s time, and all 10 unproven messages, which they never transmitted.
+So the next gains are more slots for a handheld with a backlog, and shorter waits between a relay's visits to its parent, since even the busiest relays are idle for 28 to 47% of the time.
+
 ## How the breakdown is measured
 
 | Option | Result |
