@@ -119,7 +119,8 @@ RIDGEMESH_STREAM_LOG=1 python benchmarks/time_breakdown.py --seeds 3201-3203 --l
 | Collisions | 1, 2, 1 | |
 | Idle | 44, 28, 47 | |
 
-Collisions are gone, and the busiest relay does useful work for four to six times as much of its time. The price is the typical message, at eight times its limit: it takes 3.5 hops instead of 2.7, and waits for its turn at each.
+Of 133 emergencies, 132 were on time. The backbone carried 20 kB for each message.
+Collisions are nearly gone, and the busiest relay does useful work for four to six times as much of its time. The price is the typical message, at eight times its limit: it takes 3.5 hops instead of 2.7, and waits for its turn at each.
 The tail is no longer a neighborhood but two senders. `handheld296` and `handheld588` of seed 3202, beside the busiest relay, hold 68% of the slowest 1%'s time, and all 10 unproven messages, which they never transmitted.
 So the next gains are more slots for a handheld with a backlog, and shorter waits between a relay's visits to its parent, since even the busiest relays are idle for 28 to 47% of the time.
 

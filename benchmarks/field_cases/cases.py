@@ -143,6 +143,12 @@ def _list_sos_figures(showing_max_s: int, proof_max_s: int, margin_s: int, load:
     return result
 
 
+def _list_large_sos_figures(load: int) -> list[Figure]:
+    """With 30 handhelds, the median proof is earlier than at routine priority by more than the noise."""
+    excess = Figure("median_excess_s", partial(figures.measure_excess, MEDIAN.measure), "+.0f", maximum=0)
+    return [*_list_sos_figures(300, 900, 25, load), excess]
+
+
 def _list_outsider_overload_figures(load: int) -> list[Figure]:
     count_proofs = partial(figures.count_proofs_within, overloads.OVERLOAD_END_S, ["overload"])
     return [
@@ -175,10 +181,10 @@ def _list_roaming_figures(load: int) -> list[Figure]:
     return [Figure("moved", partial(measure_share, labels=["moved"]), minimum=0.9), ON_TIME]
 
 
-def _create_sos_case(handheld_count: int, showing_max_s: int, proof_max_s: int, margin_s: int) -> Case:
+def _create_sos_case(handheld_count: int, list_figures: Callable[[int], list[Figure]]) -> Case:
     """The reference run has the same messages at routine priority."""
     variants = tuple(Variant(overloads.build_sos_burst, (handheld_count, flag)) for flag in (True, False))
-    return Case((), variants, partial(_list_sos_figures, showing_max_s, proof_max_s, margin_s))
+    return Case((), variants, list_figures)
 
 
 def _create_contention_case(loads: tuple[int, ...], variant: Variant, difference_min: float) -> Case:
@@ -205,8 +211,8 @@ _DISTRICT = Variant(generate_scenario)
 _SWEEP_LOADS = 500, 1000, 4000
 
 STABILITY_CASES = {
-    "sos-12": _create_sos_case(12, 120, 300, 10),
-    "sos-30": _create_sos_case(30, 300, 900, 25),
+    "sos-12": _create_sos_case(12, partial(_list_sos_figures, 120, 300, 10)),
+    "sos-30": _create_sos_case(30, _list_large_sos_figures),
     "outsider-overload": Case(
         (), (Variant(overloads.build_outsider_overload),), _list_outsider_overload_figures
     ),

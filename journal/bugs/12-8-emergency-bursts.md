@@ -37,6 +37,7 @@ These are the differences from routine priority on seeds 2101 to 2131 at f39db8d
 
 The test now takes two bounds of the median from the same 31 seeds. The 9th smallest difference must be at most 0, or emergencies are slower with 99% confidence. Noise alone would satisfy that,
 so the 21st must also be at most 10 s for the median proof and 20 s for the slowest, and 25 s and 50 s with 30 handhelds. The margins are about 2.5 standard errors above the bounds that this table predicts.
+With 30 handhelds the median proof was 6 to 11 s earlier in four such measurements, so that figure keeps its old limit too.
 A bound of the mean was rejected, because one slow reference run moves it by 10 s. The deadlines still apply to every seed. The test on three of the same seeds is gone, which saves 24 runs.
 
 **Cost:** None.
