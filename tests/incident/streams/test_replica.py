@@ -260,3 +260,20 @@ def test_proven_message_survives_any_one_disk_and_logs_converge_under_faults(see
     for node in coordinators:
         counts = Counter(node.list_inbox_contents())
         assert set(expected) <= set(counts) and max(counts.values()) == 1
+
+
+@pytest.mark.parametrize(("fault", "delay_s"), [("crash", 0), ("crash", 6), ("uplink_outage", 0)])
+def test_order_during_a_slow_join_outlives_its_author_once_it_is_confirmed(fault, delay_s):
+    simulation = create_lone_district(latency_s=1)
+    (day, night), handheld = simulation.coordinators, simulation.handhelds[0]
+    simulation.crash_node(handheld)
+    simulation.runner.start_fault(fault, day.name)
+    simulation.advance_time(100)
+    simulation.runner.end_fault(fault, day.name)
+    simulation.wait_until(lambda: day.get_node_status()["uplink"]["state"] == "registering")
+    simulation.advance_time(delay_s)
+    order_id = submit_message(day, handheld.address, "Return")
+    simulation.wait_until(lambda: not day.node.replica.commits.list_pending_keys(), 30)
+    destroy_disk(simulation, day)
+    start_coordinator(simulation, night, 60)
+    assert night.store.has_outbox_message(order_id)
