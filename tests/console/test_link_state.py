@@ -40,19 +40,19 @@ def test_text_is_not_transmitting_without_a_radio(district, open_console, device
 
 
 def test_frame_of_the_previous_radio_protocol_raises_a_banner(start_node, open_console, device):
-    solicitation = bytes.fromhex("0040f10600009d93e737")
-    key = hmac.digest(bytes(range(32)), b"ridgemesh radio frame 1", "sha256")
+    solicitation = bytes.fromhex("0001000070f2d607")  # As of protocol version 2.
+    key = hmac.digest(bytes(range(32)), b"ridgemesh radio frame 2", "sha256")
     frame = solicitation + hmac.digest(key, b"\0" + solicitation, "sha256")[:TAG_BYTES]
     with bind_socket() as modem:
         modem.listen()
         page = open_console(start_node("Team 1", modem.getsockname()[1])[1], device)
         with modem.accept()[0] as connection:
             expect(page.locator("#link-state")).to_have_text("No gateway")
-            expect(page.locator("#warnings")).not_to_contain_text("older release")
+            expect(page.locator("#warnings")).not_to_contain_text("another release")
             connection.sendall(encode_kiss_frame(0, frame))
-            expect(page.locator("#warnings")).to_contain_text("older release")
+            expect(page.locator("#warnings")).to_contain_text("another release")
             click_button(page, "Dismiss")
-            expect(page.locator("#warnings")).not_to_contain_text("older release")
+            expect(page.locator("#warnings")).not_to_contain_text("another release")
 
 
 def test_cancellation_that_has_not_left_is_shown_as_undelivered(

@@ -40,7 +40,7 @@ function listWarnings({ membership, messages, radio, uplink, daemon, incident_lo
       occurrence: `recovery:${messages.database_recoveries}`,
     },
     radio?.other_version_frames && {
-      text: "A radio of this district runs an older release and cannot exchange messages with this one. Upgrade it.",
+      text: "A radio of this district runs another release and cannot exchange messages with this one. Upgrade the older one.",
       occurrence: `version:${daemon.process_id}`,
     },
     uplink?.other_version_packets && {
