@@ -77,7 +77,8 @@ There the relays' frames fill the channel, and the handhelds' are a tenth of it.
 | 2.5 times those gaps at every level, halved at a starved gateway | | | 1,880 | Rejected: two replies waited 600 s. |
 
 Wrong guesses: I let a starved gateway skip its gap, and twelve of them then filled the channel. I also applied the long gaps at any high level. That slowed the announces after a power-on,
-and 54% of 500 messages/h were on time instead of 78 to 89%. The gaps now apply only while a relay is full or saturated.
+and 54% of 500 messages/h were on time instead of 78 to 89%. Applying them while any relay is full was not enough, because announces fill relays too: they expired in their queues, and 61 handhelds had no path after 30 minutes.
+The gaps now apply only while a gateway is full.
 
 ## Result
 

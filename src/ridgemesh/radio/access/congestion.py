@@ -151,11 +151,8 @@ class CongestionControl:
         """
         if not is_emergency or self.emergencies.is_single(now_s):
             return is_emergency
-        is_overloaded = self.has_overloaded_relay(now_s) or self.get_level(now_s) >= _OVERLOAD_LEVEL
+        is_overloaded = now_s < self._overload_end_s or self.get_level(now_s) >= _OVERLOAD_LEVEL
         return is_overloaded and not self.emergencies.has_many_senders(now_s)
-
-    def has_overloaded_relay(self, now_s: float) -> bool:
-        return now_s < self._overload_end_s
 
     def record_overload(self, now_s: float) -> None:
         """Note that a relay in range, or this one, is full or saturated."""

@@ -27,6 +27,7 @@ _GAP_WINDOW_SHARE = 0.3
 _TURN_GAP_WINDOW_SHARES = {Role.GATEWAY: 0.15, Role.RELAY: 0.6}
 _STEEP_GAP_LEVEL = 3.0  # Above it, that share doubles with each level, because all relays have a backlog.
 _STRICT_GAP_LEVEL = 2.0
+_STRICT_GAP_MEMORY_S = 60.0  # After a full gateway's frame.
 _RETRY_SHARE_GAIN = 0.25
 _RETRY_SHARE_MEMORY_S = 120.0
 # From the reception of an overheard frame. They cover the answer of a hidden node.
@@ -75,7 +76,7 @@ class ContentionAccess:
         self._has_sent_packets = False  # In the last frame.
         self._routine_pause_start_s = self._routine_pause_end_s = -math.inf
         self._retry_share = 0.0
-        self._addressed_s = self._resumed_silence_end_s = -math.inf
+        self._strict_gap_end_s = self._addressed_s = self._resumed_silence_end_s = -math.inf
         self._admission = AdmissionController(context, self._count_handhelds, now_s)
         self._gate = AdmissionGate(context, link, congestion)
         self._access_silence_s = _ACCESS_SILENCE_COUNT * context.access_delay_s
@@ -179,8 +180,7 @@ class ContentionAccess:
             level = FULL_LEVEL if is_full else self._congestion.get_level(now_s)
             needs_confirmation = self._modem.needs_confirmation(now_s)
             admission_level = self._admission.get_advertised_level(now_s)
-            if is_full or admission_level:
-                self._congestion.record_overload(now_s)
+            self._record_relay_load(self._context.own_address, is_full, admission_level, now_s)
             packets_due_s = min(self._gap_end_s, self._link.emergency_due_s, self._transceiver.due_s)
             is_in_gap = self._has_strict_gap(now_s) and now_s < packets_due_s
             data, frame = self._transceiver.build_frame(
@@ -206,13 +206,20 @@ class ContentionAccess:
         )
         return data
 
+    def _record_relay_load(self, relay: int, is_full: bool, admission_level: float, now_s: float) -> None:
+        """Only a full gateway shows too many messages. Announces fill relays too, and must drain promptly."""
+        if is_full or admission_level:
+            self._congestion.record_overload(now_s)
+        if is_full and self._context.roster.get_role(relay) is Role.GATEWAY:
+            self._strict_gap_end_s = now_s + _STRICT_GAP_MEMORY_S * self._context.time_scale
+
     def _has_strict_gap(self, now_s: float) -> bool:
         """Return whether this relay shares an overloaded channel, and sends only feedback during its gap."""
         congestion = self._congestion
         return (
             congestion.takes_turns
             and not self._is_handheld
-            and congestion.has_overloaded_relay(now_s)
+            and now_s < self._strict_gap_end_s
             and congestion.last_level > _STRICT_GAP_LEVEL
         )
 
@@ -287,8 +294,7 @@ class ContentionAccess:
         self._modem.observe_frame(frame, self._congestion.get_level, now_s)
         if frame.advertisement:
             level = frame.advertisement.congestion_level
-            if level == FULL_LEVEL or frame.admission_level:
-                self._congestion.record_overload(now_s)
+            self._record_relay_load(frame.sender, level == FULL_LEVEL, frame.admission_level, now_s)
             self._gate.observe_frame(frame, level == FULL_LEVEL, frame.sender == parent, now_s)
             if self._is_handheld:
                 self._congestion.follow_level(level, frame.sender == parent, now_s)
