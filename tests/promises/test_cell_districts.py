@@ -6,6 +6,7 @@ import pytest
 from support.membership import LINKS, assert_text_is_delivered, list_frames, list_outdated_nodes, revoke_node
 from support.simulation import Simulation, create_scenario_document
 
+from ridgemesh.messaging.model import MessageStatus
 from ridgemesh.node.updates.updater import KEY_RETIREMENT_AGE_S
 from ridgemesh.radio.wire.frame import parse_frame
 from ridgemesh.testbed.scenario.generator import GeneratorOptions, generate_scenario
@@ -65,6 +66,16 @@ def test_messages_flow_again_after_a_restart(name):
     assert_text_is_delivered(simulation, simulation.handhelds[0], simulation.coordinators[0])
     assert_text_is_delivered(simulation, simulation.coordinators[0], simulation.handhelds[0])
     simulation.assert_promises_kept()
+
+
+def test_busy_sender_keeps_up_although_its_proofs_wait_for_appointments():
+    simulation = create_cell_district()
+    handheld, message_ids = simulation.handhelds[0], []
+    for index in range(60):
+        message_ids.append(handheld.send_text(simulation.coordinators[0].address, f"Report {index}"))
+        simulation.advance_time(7)
+    simulation.advance_time(90)
+    assert {handheld.get_status(message_id) for message_id in message_ids} == {MessageStatus.DELIVERED}
 
 
 def test_small_district_carries_1000_messages_an_hour_for_each_gateway():

@@ -132,7 +132,7 @@ class Endpoint:
     def congestion_level(self):
         return 0
 
-    answer_window_share = 1.0
+    answer_window_share, paces_senders = 1.0, False
 
     @property
     def busy_share(self):

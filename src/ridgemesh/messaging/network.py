@@ -29,6 +29,10 @@ class PacketNetwork(Protocol):
     def answer_window_share(self) -> float:
         """The share of a broadcast's proof window over which the answers of this node's cell must spread."""
 
+    @property
+    def paces_senders(self) -> bool:
+        """Whether the network gives each sender its turn, so that a slow proof is no sign of contention."""
+
     def can_reach(self, destination: int, now_s: float) -> bool: ...
 
     def send_packet(self, packet: Packet, now_s: float) -> bool:

@@ -119,6 +119,10 @@ class BackboneEndpointNode(EndpointNode):
         return 1.0
 
     @property
+    def paces_senders(self) -> bool:
+        return False
+
+    @property
     def busy_share(self) -> float:
         return 0.0
 

@@ -174,6 +174,10 @@ class RadioNetwork:
         return congestion.answer_window_share if isinstance(congestion, CellCongestionControl) else 1.0
 
     @property
+    def paces_senders(self) -> bool:
+        return isinstance(self._congestion, CellCongestionControl) and self._congestion.is_in_cell
+
+    @property
     def busy_share(self) -> float:
         """The share of time in which the channel of this node's cell has lately been in use."""
         return self._router.busy_share

@@ -26,6 +26,7 @@ from ridgemesh.messaging.model import (
 from ridgemesh.messaging.network import NetworkProfile
 
 FLOW_WINDOW = 3
+PACED_WINDOW_FACTOR = 2  # Where senders take turns, a round trip is long, and one turn has room for several.
 PROBE_TIMEOUT_COUNT = 2  # A flow moves to the probe window after this many consecutive timeouts.
 OVERFLOW_INTERVAL_S = 10.0  # Of each window. The proof of an overflow attempt allows the next at once.
 
@@ -136,6 +137,7 @@ class Flow:
     proof_time_min_s: float = math.inf
     resume_at_s: float = -math.inf
     paused_until_s: float = -math.inf
+    window_size: int = FLOW_WINDOW
     reason: PendingReason = PendingReason.QUEUED
     unreachable_since_s: float | None = None
     heard_at_s: float = -math.inf
@@ -169,7 +171,7 @@ class Flow:
 
     @property
     def can_start_attempt(self) -> bool:
-        in_flight_max = 1 if self.window is WindowKind.PROBE else FLOW_WINDOW
+        in_flight_max = 1 if self.window is WindowKind.PROBE else self.window_size
         return bool(self.waiting) and self.in_flight_count < in_flight_max
 
     def add_entry(self, entry: OutboxEntry) -> None:
@@ -202,11 +204,14 @@ class Flow:
         self.heard_at_s = max(self.heard_at_s, heard_at_s)
         self.active_at_s = max(self.active_at_s, heard_at_s)
 
-    def record_proof(self, proof_time_s: float, now_s: float) -> None:
+    def record_proof(self, proof_time_s: float, is_paced: bool, now_s: float) -> None:
+        """With `is_paced`, the network makes the senders take turns, so the flow need not pause."""
+        self.window_size = FLOW_WINDOW * (PACED_WINDOW_FACTOR if is_paced else 1)
         self.proof_count += 1
         self.proof_time_min_s = min(self.proof_time_min_s, proof_time_s)
         if (
-            self.proof_count >= _FLOW_BURST_COUNT
+            not is_paced
+            and self.proof_count >= _FLOW_BURST_COUNT
             and proof_time_s > _CONTENTION_FACTOR * self.proof_time_min_s
         ):
             self.paused_until_s = now_s + min(_PAUSE_PER_PROOF_TIME * proof_time_s, _PAUSE_MAX_S)

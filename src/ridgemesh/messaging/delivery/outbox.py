@@ -31,6 +31,7 @@ from ridgemesh.messaging.delivery.downtime import (
 )
 from ridgemesh.messaging.delivery.flows import (
     OVERFLOW_INTERVAL_S,
+    PACED_WINDOW_FACTOR,
     PROBE_TIMEOUT_COUNT,
     Flow,
     FlowPriority,
@@ -412,7 +413,7 @@ class Outbox:
             is_window_limited = not all(map(self._has_capacity, (WindowKind.ROUTINE, WindowKind.GROUP)))
             timeout_min_s = self._context.network.get_retry_timeout_s(entry.transfer.destination)
             self._congestion.record_proof(proof_time_s, is_window_limited, now_s, timeout_min_s)
-            entry.flow.record_proof(proof_time_s, now_s)
+            entry.flow.record_proof(proof_time_s, self._context.network.paces_senders, now_s)
         if entry.is_repair:
             self._repairs.record_success()
 
@@ -468,7 +469,10 @@ class Outbox:
 
     def _has_capacity(self, window: WindowKind) -> bool:
         routine_count = self._window_usage[WindowKind.ROUTINE]
-        size = compute_window_size(window, self._context.profile, self._congestion.window, routine_count)
+        factor = PACED_WINDOW_FACTOR if self._context.network.paces_senders else 1
+        size = compute_window_size(
+            window, self._context.profile, factor * self._congestion.window, routine_count
+        )
         return self._window_usage[window] < size
 
     def _start_attempt(self, flow: Flow, now_s: float) -> bool:
