@@ -224,16 +224,16 @@ After that review, existing tests changed only by optional parameters of three h
 
 ## Changes after d6b62f8c
 
-A model read each change that removes or alters a line of an existing test, a rig or the promise checker. It wrote only those of the last table, which still need another reviewer.
+A model read each change that removes or alters a line of an existing test, a rig or the promise checker. It wrote only those of the last table, which another model read and found as strict or stricter.
 
 ### Weaker or deleted
 
 | Test | Change | Was the old one wrong? |
 | --- | --- | --- |
-| `promises/test_stability.py`, bursts of emergencies | "The median of 31 seeds is no slower than routine" became two confidence bounds, which allow 10 to 50 s. The run on three seeds is gone. Three expected failures now pass for that reason alone. The deadlines are unchanged. | Yes for `sos-12`, where the true difference is about 0 and the sign was chance. Not shown for `sos-30`, which passed with medians of −3 to −11 s and may now become up to 25 and 50 s slower unnoticed. |
-| `upgrade/test_downgrade.py` | Deleted. | No. The guide still describes the return to an earlier release, and nothing tests it now. Both tests passed once against d6b62f8 during this review. |
+| `promises/test_stability.py`, bursts of emergencies | "The median of 31 seeds is no slower than routine" became two confidence bounds, which allow 10 to 50 s. The run on three seeds is gone. Three expected failures now pass for that reason alone. The deadlines are unchanged. | Yes for `sos-12`, where the true difference is about 0 and the sign was chance. Not shown for `sos-30`, so its check of the median proof was restored after this review. Its slowest proof may now become up to 50 s slower unnoticed. |
+| `upgrade/test_downgrade.py` | Deleted, and restored after this review for the previous release alone. | No. The guide still describes the return to an earlier release. A return to releases before 0.6.0 is no longer tested. |
 | `messaging/delivery/test_command.py`, `incident/test_upgrade_processes.py` | With a roster from before 0.2.0, a message to `command` is refused or waits until `district upgrade`, where it was delivered. A new SOS must still arrive. | No, the feature was removed. The new tests are strict about what remains, but an SOS that was pending at the upgrade now waits. |
-| `daemon/test_feed_failures.py`, `test_feeds.py`, `test_tak_tls.py` | Feeds carry only positions that were sent to `command`. Five tests of private fixes became two, and four expected failures went with the feature. | No, the feature was removed. The new tests cover both servers, both orders, a wrong clock and a restart. An SOS to `command` now stays at the last shared position. |
+| `daemon/test_feed_failures.py`, `test_feeds.py`, `test_tak_tls.py` | Feeds carry only positions that were sent to `command`. Four tests of private fixes became two, a fifth lost its private case, and four expected failures went with the feature. | No, the feature was removed. The new tests cover both servers, both orders, a wrong clock and a restart. An SOS to `command` now stays at the last shared position. |
 | `messaging/test_order_recovery.py`, `gateway/test_stock_retries.py`, `upgrade/test_radio_version.py` | Two tests of peers of earlier releases are deleted, one no longer fixes header bytes, and recorded frames of protocol 2 replace those of protocol 1. | No, but all nodes upgrade together, and stored data is not concerned. |
 | `incident/test_resent_team_report.py` | The superseding notice has no versioned record. | No. The assertions are unchanged, but that case now covers only a notice in the earlier form. |
 
@@ -254,6 +254,8 @@ A model read each change that removes or alters a line of an existing test, a ri
 | `gateway/test_paths.py` | A move within a second of a reply goes to the lower short address. | The old expectation was wrong, since the release already had that rule. One named gateway must still transmit, on the same seeds. |
 | `promises/test_privacy.py` | It reads what nodes send to the hub, and not what gateways send and receive. | Stricter: it also sees packets that the hub passes to nobody. |
 | `node/test_backbone_endpoint.py` | It waits 60 s instead of 70. | As strict. A retry could fall into the old interval; the exact list of cipher modes is unchanged. |
+| `radio/test_forwarding.py` | The packet is sent just after all three routers' beacons. | Only the set-up's timing changed, so that no beacon hits the first attempt. The assertions and the timeout are unchanged. |
+| `console/test_link_state.py` | A frame of protocol 2, and the banner's new wording | As strict. |
 | `backbone/test_stock_client.py` | It requests the client's path. | As strict about the client. |
 | `incident/test_field_work.py`, `test_stale_team_changes.py`, `test_shared_views.py` | Ported to versioned records. Two concurrent changes now merge. | Stricter: they also assert the merged text and members, and the case of an ignored list is kept with two lists. |
 | `incident/test_sos_ends.py`, `test_restored_sos.py`, `test_shared_views.py`, `test_stale_team_changes.py`, `gateway/test_reply_handover.py` | Nine expected failures must now pass. | Stricter. |

@@ -55,3 +55,21 @@ without a retune and 31 ms with one, against limits of 62 and 72 ms. That includ
 
 If both modems ignore every retune, all exchanges still succeed, on frequency 0. `modem-check` therefore also sends a reply that must not arrive.
 Its tests inject six faults, and each fails exactly the checks that it should.
+
+## Cells on this modem
+
+These are single simulated runs at aa2cb9a8, with `--field --frequencies 8 --plan-cells --coordinators 2` at 10,000/h to named coordinators, and 30 measured minutes. None had a violation.
+
+| Seed | On time | Median time to proof |
+| --- | --- | --- |
+| 3401 | 99.8% | 23 s |
+| 3402 | 89.0% | 24 s |
+| 3403 | 99.8% | 23 s |
+| 3401, with a latency of 15-25 ms in place of the assumed 1-11 ms | 99.7% | 23 s |
+| 3402, with the testbed's own modem | 89.6% | 26 s |
+
+So the assumed latency does not carry the result, and the miss on 3402 is not the modem's. Its cause was not traced.
+
+A district of 60 handhelds and 7 relays (seed 3002, 1,500/h, 7 measured minutes, at ee8178ac) also ran as real processes, with the driver on an emulated chip at every radio.
+All 172 messages were on time, with a median of 18.4 s and a p99 of 47 s, against 18.1 and 45 s in the simulator. Both gateways broke P3's limit on objects beside the buffers,
+with 63,904 bytes at one of them against 63,488. That measurement excludes the modem's driver. The simulator had 63,136, and 61,920 at 67129ed5, which was not run again on processes.
