@@ -15,7 +15,7 @@ Each file records one design decision: the problem, the options with their numbe
 | The backbone | [uplink-session](uplink-session.md), [hub-federation](hub-federation.md), [hub-at-scale](hub-at-scale.md), [member-tag-replay](member-tag-replay.md), [announce-pacing](announce-pacing.md), [announce-airtime](announce-airtime.md) |
 | Outsiders | [outsider-airtime](outsider-airtime.md), [outsider-replies](outsider-replies.md) |
 | Envelopes, proofs and storage | [member-envelope](member-envelope.md), [aggregate-proofs](aggregate-proofs.md), [shared-proofs](shared-proofs.md), [end-to-end-retries](end-to-end-retries.md), [order-and-clocks](order-and-clocks.md), [database-recovery](database-recovery.md) |
-| The incident | [command](command.md), [incident-log](incident-log.md), [incident-record](incident-record.md), [sos](sos.md), [versioned-records](versioned-records.md), [notices](notices.md), [field-work](field-work.md), [group-broadcast](group-broadcast.md), [large-groups](large-groups.md), [command-regressions](command-regressions.md) |
+| The incident | [command](command.md), [incident-log](incident-log.md), [command-log](command-log.md), [incident-record](incident-record.md), [sos](sos.md), [versioned-records](versioned-records.md), [notices](notices.md), [field-work](field-work.md), [group-broadcast](group-broadcast.md), [large-groups](large-groups.md), [command-regressions](command-regressions.md) |
 | Membership | [key-replacement](key-replacement.md), [forks-and-duplicates](forks-and-duplicates.md), [update-channel](update-channel.md) |
 | Operation | [diagnosis](diagnosis.md), [failure-visibility](failure-visibility.md), [first-use](first-use.md), [phone-https](phone-https.md) |
 | Independent checks | [independent-check](independent-check.md), [independent-check-field](independent-check-field.md), [independent-check-contention](independent-check-contention.md), [independent-check-restructured](independent-check-restructured.md), [independent-check-storage-and-emergencies](independent-check-storage-and-emergencies.md), [independent-check-final](independent-check-final.md), [changed-tests](changed-tests.md) |

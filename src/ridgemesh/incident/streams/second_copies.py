@@ -49,7 +49,7 @@ class SecondCopies:
         publisher, writer = self._publisher, self._writer
         links = [publisher.peers[peer].link for peer in publisher.list_online_peers(now_s)]
         may_store = writer.may_store
-        if may_store or (is_awaiting_peers and not links):
+        if may_store or is_awaiting_peers:
             self._storable_at_s = now_s
         peer_timeout_s = _PEER_TIMEOUT_S + 3 * min(link.round_trip_s for link in links) if links else 0
         self._waits = {
