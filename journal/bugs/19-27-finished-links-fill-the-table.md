@@ -18,4 +18,5 @@ The gateway would then drop replies on a live link, which P5 covers, to admit an
 **Cost.** At a crowded gateway, two packets of 8 bytes for each accepted link, and a new handshake for the next reply on a closed one. Handhelds of earlier releases ignore the request.
 
 **Later.** The test passed by chance: on seeds 1-6 of d6b62f8c, three runs lost two to four replies. The requests waited behind the links' own packets until the table was full.
-They now have the rank of those packets, and a second request is sent only above 20 links. On seeds 1-8 no reply is lost. With two requests throughout, the last reply took over 30 s on five seeds, and now on two.
+They now precede those packets, start at 20 links, and are doubled only above 22. On seeds 1-24 no reply is lost.
+With the rank of the links' packets, a start at 20 links lost a reply on one of 16 seeds. The test keeps the gateway 93% busy, so a lost frame can still make the last reply miss its 30 s. That happened on 5 of those 24 seeds, and about as often with each variant.

@@ -40,7 +40,7 @@ _EMERGENCY_QUOTA_LIMIT = 63
 _QUOTA_REFILL_PER_TICK = 16
 # Any backbone host can have a handheld accept links, so these get only a share of the link table.
 _ACCEPTED_LINK_SHARE = 3 / 4
-_CROWDED_LINK_SHARE = 0.5
+_CROWDED_LINK_SHARE = 5 / 8
 _HANDHELD_ACCEPTED_LINK_SHARE = 1 / 4
 # At 1.4 times the default capacity the journal's own buckets are half full. More would risk an overflow.
 _CAPACITY_PERCENT_MAX = 140

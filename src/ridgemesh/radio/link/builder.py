@@ -46,21 +46,28 @@ def _rank_with_age(
     """Old downward packets that were never transmitted precede proofs and retries, the oldest first.
 
     A flood's backlog is that old, so link packets precede them too, in their order of arrival.
-    So does the first transmission of an outsider's proof or a path response, for which an outbox waits,
-    and of a request to close a link, for which the next link waits.
+    So does the first transmission of an outsider's proof or a path response, for which an outbox waits.
+    A request to close a link precedes even those, or new links would fill the table first.
     The retry of an outsider's fragment keeps its turn, or later fragments evict the rest from reassembly.
     Starved probes follow all other old packets, because there can be one for each handheld.
     So do all old probes under a low duty cycle, where the next frame is minutes away.
     """
     age_max_s = _OVERDUE_AGE_S * context.time_scale
     is_downward_fragment = entry.kind == PacketKind.FRAGMENT and not entry.is_upward
+    is_unsent_control = entry.kind == PacketKind.GATEWAY_CONTROL and entry.is_unsent_downward
+    if (
+        is_unsent_control
+        and context.parameters.allows_overtaking
+        and is_close_request(link.queue.read_packet(entry))
+    ):
+        return 0, 0.0
     if entry.kind == PacketKind.LINK or (
         is_downward_fragment and is_link_fragment(link.queue.read_packet(entry))
     ):
         return min(rank_entry(entry), 1), -math.inf
     is_awaited = entry.kind == PacketKind.OUTSIDER_PROOF or (
         entry.kind in (PacketKind.GATEWAY_CONTROL, PacketKind.FRAGMENT)
-        and any(is_match(link.queue.read_packet(entry)) for is_match in (is_lookup_part, is_close_request))
+        and is_lookup_part(link.queue.read_packet(entry))
     )
     if is_awaited and entry.is_unsent_downward and context.parameters.allows_overtaking:
         return min(rank_entry(entry), 1), -math.inf
