@@ -177,15 +177,15 @@ def test_one_coordinator_feeds_a_shared_server_and_another_takes_over(tmp_path, 
 
     wait_for_equal_logs(coordinators)
     wait_until(lambda: count_events("handheld0"))
-    standby, active = sorted(
+    _, active = sorted(
         coordinators, key=lambda node: node.client.get_status()["daemon"]["cot"]["is_log_forwarded"]
     )
     request = {
-        "to": standby.layout.directory.name,
+        "to": "command",
         "location": {"lat": 46, "lon": 7},
         "fix_time_s": time.time(),
     }
-    active.client.send_message(request)  # It is private, so only the standby coordinator can forward it.
+    active.client.send_message(request)  # The lease holder lacks its own position, so its peer forwards it.
     wait_until(lambda: count_events(active.layout.directory.name))
     time.sleep(2)
     assert count_events("handheld0") == 1
