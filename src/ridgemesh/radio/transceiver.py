@@ -27,6 +27,7 @@ from ridgemesh.radio.wire.frame import (
 from ridgemesh.radio.wire.routing_items import Beacon, encode_beacon, encode_solicitation
 
 _RESERVED_BYTES = 4  # A next hop, and padding.
+_STARVED_ACK_COUNT = 4  # The newest. After minutes, the others' senders have repeated their frames.
 _CONFIRMATION_LIFETIME_S = 20.0  # By then another handheld has usually confirmed a later frame.
 _UPDATE_INTERVAL_MAX_S = 600.0  # Starved packets cannot delay a revocation for ever.
 
@@ -72,6 +73,7 @@ class Transceiver:
         self.other_version_count = 0
         self._confirmation_id, self._confirmation_expiry_s = b"", -math.inf
         self._update_sent_s = -math.inf
+        self._has_sent_beacon = False  # In the last frame.
         self._own_frames_known_s = (
             now_s + authenticator.lifetime_s
         )  # Those of the previous boot have expired.
@@ -165,8 +167,14 @@ class Transceiver:
         """Fit `frame` to a small MTU or airtime credit. Feedback and the beacon yield to a starved packet."""
         if starved_bytes := measure_starved_bytes(self._context, self._link, now_s):
             limit_bytes -= starved_bytes + _RESERVED_BYTES
+            if not self._context.parameters.allows_overtaking:  # The next frame is minutes away.
+                has_beacon = frame.beacon and (frame.beacon.nonces or not self._has_sent_beacon)
+                frame = frame._replace(
+                    acks=frame.acks[:_STARVED_ACK_COUNT], beacon=frame.beacon if has_beacon else None
+                )
             if len(encode_frame(frame._replace(acks=(), indications=b""))) + TAG_BYTES > limit_bytes:
                 frame = frame._replace(beacon=None)
+        self._has_sent_beacon = frame.beacon is not None
         while (frame.acks or frame.indications) and len(encode_frame(frame)) + TAG_BYTES > limit_bytes:
             frame = frame._replace(acks=frame.acks[:-1], indications=frame.indications[:-1])
         return frame
