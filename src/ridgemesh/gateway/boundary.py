@@ -187,7 +187,7 @@ class Boundary:
     def receive_radio_packet(self, packet: Packet, now_s: float) -> bool:
         """Handle an authenticated packet. Return False if the radio must not acknowledge it."""
         self._inbound.airtime.observe_outbound_packet(packet)
-        if is_lookup_part(packet) and not packet.is_emergency and self.backlog.must_defer_lookup():
+        if is_lookup_part(packet) and not packet.is_emergency and not self.backlog.admit_lookup(now_s):
             return True  # The handheld asks again.
         return self._outbound.receive_radio_packet(packet, now_s)
 

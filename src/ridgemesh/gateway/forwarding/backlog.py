@@ -28,6 +28,7 @@ _PROOF_BACKLOG_BYTES = 1900  # Proofs wait later than messages, because a late o
 _DRAIN_TIME_MAX_S = 160  # Under a low duty cycle or bit rate, this is reached before the limits in bytes.
 _MEMBER_DRAIN_TIME_MAX_S = _DRAIN_TIME_MAX_S / 2  # The rest is for outsiders, which cannot wait.
 _FRAME_OVERHEAD_BYTES = 40  # With the preamble. A gateway that gets few frames also has many acks for each.
+_LOOKUP_TIME_S = 5.0  # By then, the backlog includes the response to the previous lookup.
 _REFUSAL_COUNT = 16
 _REFUSAL = struct.Struct(">IHHH")
 _REFUSAL_FIELDS = "body_crc32", "queued_bytes", "outsider_bytes", "capacity_bytes"
@@ -41,6 +42,7 @@ class RadioBacklog:
         self._parameters = parameters
         self._refusals = arena.allocate_buffer("refusals", self.STATE_BYTES)
         self._refusal_count = 0
+        self._lookup_allowed_s = -math.inf
 
     def must_defer(self, packet: Packet, is_from_coordinator: bool) -> bool:
         """Return whether the sender should keep `packet` although the queue could hold it."""
@@ -74,13 +76,15 @@ class RadioBacklog:
         radio = self._attachments.radio
         return radio.queued_bytes - radio.queued_outsider_bytes > _CLASS_BACKLOG_BYTES
 
-    def must_defer_lookup(self) -> bool:
-        """Return whether a path response, which cannot be refused, would wait too long for the duty cycle."""
-        packets = self._attachments.radio.list_waiting_packets()
-        return (
-            not self._parameters.allows_overtaking
-            and self._compute_drain_time_s(packets) > _MEMBER_DRAIN_TIME_MAX_S
-        )
+    def admit_lookup(self, now_s: float) -> bool:
+        """Return False if the response, which cannot be refused, would wait too long for the duty cycle."""
+        if self._parameters.allows_overtaking:
+            return True
+        drain_time_s = self._compute_drain_time_s(self._attachments.radio.list_waiting_packets())
+        if now_s < self._lookup_allowed_s or drain_time_s > _MEMBER_DRAIN_TIME_MAX_S:
+            return False
+        self._lookup_allowed_s = now_s + _LOOKUP_TIME_S
+        return True
 
     def is_drain_time_exceeded(self) -> bool:
         """Return whether another reply would wait too long."""
