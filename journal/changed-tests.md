@@ -224,7 +224,7 @@ After that review, existing tests changed only by optional parameters of three h
 
 ## Changes after d6b62f8c
 
-A model read each change that removes or alters a line of an existing test, a rig or the promise checker. It wrote only those of the last table, which another model read and found as strict or stricter.
+A model read each change that removes or alters a line of an existing test, a rig or the promise checker, up to 1995a066. It wrote only those of the last table, which another model read and found as strict or stricter.
 
 ### Weaker or deleted
 
@@ -233,7 +233,7 @@ A model read each change that removes or alters a line of an existing test, a ri
 | `promises/test_stability.py`, bursts of emergencies | "The median of 31 seeds is no slower than routine" became two confidence bounds, which allow 10 to 50 s. The run on three seeds is gone. Three expected failures now pass for that reason alone. The deadlines are unchanged. | Yes for `sos-12`, where the true difference is about 0 and the sign was chance. Not shown for `sos-30`, so its check of the median proof was restored after this review. Its slowest proof may now become up to 50 s slower unnoticed. |
 | `upgrade/test_downgrade.py` | Deleted, and restored after this review for the previous release alone. | No. The guide still describes the return to an earlier release. A return to releases before 0.6.0 is no longer tested. |
 | `messaging/delivery/test_command.py`, `incident/test_upgrade_processes.py` | With a roster from before 0.2.0, a message to `command` is refused or waits until `district upgrade`, where it was delivered. A new SOS must still arrive. | No, the feature was removed. The new tests are strict about what remains, but an SOS that was pending at the upgrade now waits. |
-| `daemon/test_feed_failures.py`, `test_feeds.py`, `test_tak_tls.py` | Feeds carry only positions that were sent to `command`. Four tests of private fixes became two, a fifth lost its private case, and four expected failures went with the feature. | No, the feature was removed. The new tests cover both servers, both orders, a wrong clock and a restart. An SOS to `command` now stays at the last shared position. |
+| `daemon/test_feed_failures.py`, `test_feeds.py`, `test_tak_tls.py`, `incident/test_processes.py` | Feeds carry only positions that were sent to `command`. Four tests of private fixes became two, a fifth lost its private case, and four expected failures went with the feature. | No, the feature was removed. The new tests cover both servers, both orders, a wrong clock and a restart. An SOS to `command` now stays at the last shared position. |
 | `messaging/test_order_recovery.py`, `gateway/test_stock_retries.py`, `upgrade/test_radio_version.py` | Two tests of peers of earlier releases are deleted, one no longer fixes header bytes, and recorded frames of protocol 2 replace those of protocol 1. | No, but all nodes upgrade together, and stored data is not concerned. |
 | `incident/test_resent_team_report.py` | The superseding notice has no versioned record. | No. The assertions are unchanged, but that case now covers only a notice in the earlier form. |
 
