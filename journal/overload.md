@@ -82,4 +82,27 @@ The gaps now apply only while a gateway is full.
 
 ## Result
 
-[Channel access](../docs/internals/channel-access.md#admission) describes the adopted design.
+Seeds 3001 and 3002 tuned nothing. Each figure is one run of 30 measured minutes with `--field`, and goodput omits the first five. *Before* is d6b62f8c. *After* also has the routes with sequence numbers.
+No run after the change had a report against a promise or lost a frame in a modem. One run before it had both.
+
+| Case | Before | After | Target |
+| --- | --- | --- | --- |
+| The crowd's messages on time at 2,000/h in the whole district, seed 3001; 3002 | 77.2%; not run | 96.6%; 100% | 97%: missed on one, and seed 1102 had 96.8% |
+| The crowd alone, offered 2,000, 3,900 and 9,600/h: proofs an hour | 740; 1,080; not run | 1,400; 1,190; 1,320 | 90% of the peak: 85% and 94% of the first |
+| Its SOS shown within 120 s, of 30 | 20; 24; not run | 29; 29; 29 | 99%: missed |
+| Dense, offered 1,900, 4,100 and 8,800/h: proofs an hour | 750 at 4,100/h on seed 1101 | 1,250; 1,740; 2,310 | Met on this seed |
+| Its SOS shown within 120 s, of 30 | 9 on seed 1101 | 29; 28; 30 | 99%: missed |
+| The crowd on time 10 to 25 minutes after ten minutes of four times its load | not run | 57% | Within 2 points: missed |
+| On time at 4,000/h, seed 3001; 3002 | 91.0%; 99.0% | 88.7%; 98.5% | No worse: not shown |
+| On time at 1,000/h, and the median | 99.8%, 4.0 s | 100%, 4.0 s | Met |
+
+Admission alone, on the same routing, changed 98.5% to 97.9% on seed 1101 at 4,000/h, and 73.7% to 74.5% on seed 1103. Four pairs cannot tell a small loss from noise.
+Overloads of a whole hour, and of the default district, were not run.
+
+## What stands in the way
+
+- **The mix changes.** Promise 5 puts coordinators' messages before new upward ones. They were 22% of the crowd's proofs at 2,000/h and 50% at 3,900/h, and each needs a 64-byte proof through the hidden senders.
+- **Nothing favors a new message.** The outbox hands its backlog to the radio as if it were new, so all wait for the same interval until it has drained.
+  Packets that are already late need a class of their own, which could take the longer interval of control packets.
+- **The level falls slowly.** It gets a sample only from frames that answer nothing. After a crowd's first announces it stayed near 7 for five minutes, with 31% offered, and 82% of 500 messages/h were on time. Before, 11% were.
+- **Relays are not limited** outside dense districts. Hidden relays with a backlog send full frames that mostly collide. A frame that shrinks with its attempts has not been tried.
