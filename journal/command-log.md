@@ -67,7 +67,7 @@ A gateway writes about 215 bytes and one sync for a message, and about 270 bytes
 
 At 500 offered, the first two runs proved every message, with a p99 of 1.7 and 0.5 s. **The third is unexplained.** A quarter of its messages had no proof at its end, and in its second phase they caused no traffic at the hub, as if some gateways had been offline. The benchmark did not count reconnections then, and does now.
 A repetition with that seed gave 498 and 629. Stopping a coordinator, the hub or half of the gateways for 5 s at 300 a second lost nothing, and the next phase had a p99 of 0.15 s.
-Eight coordinators were not measured, for lack of free cores.
+Eight coordinators proved 1,101 a second of 1,500 offered, in one run at 2cbec335, and all 22,607 messages within 17 s. That misses the target of 1,500. They waited for a core for 31% of the time.
 
 Where an owner's time goes, from a profile of 240 messages in groups of 30:
 
