@@ -18,6 +18,7 @@ from ridgemesh.radio.wire.routing_items import Beacon, encode_beacon
 # Payload that waits for the parent, or at a root for the way down. With more, new messages get no grants.
 _RELAY_BACKLOG_BYTES_MAX = 900
 _ROOT_BACKLOG_BYTES_MAX = 1500
+_FULL_QUEUE_SHARE = 0.42  # In both directions. The link layer refuses upward packets at half.
 _BEACON_ITEM_BYTES = 2
 _RETENTION_S = 180.0  # By then, its sender repeats it.
 
@@ -67,7 +68,11 @@ class Station:
         return self.forwarder.accept_hops(frame, now_s)
 
     def is_full(self, sendable_entries: list[QueueEntry]) -> bool:
-        is_root = not self.router.parent
+        """A relay that would refuse upward packets counts as full, or its children would repeat them all."""
+        is_root, queue = not self.router.parent, self.link.queue
+        limit_bytes = _FULL_QUEUE_SHARE * queue.capacity_bytes
+        if not is_root and queue.measure_backlog_bytes(lambda _: False) > limit_bytes:
+            return True
         backlog_bytes = sum(
             entry.payload_bytes
             for entry in sendable_entries
