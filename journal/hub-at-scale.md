@@ -33,6 +33,8 @@ This helps only if the district's hub is the built-in one, so that hub can now c
 - Members' announces go up at one a second, because together they would trip the public hub's limit.
 - A forwarded path request keeps its tag. With a new tag, two hubs that name each other would pass one request around for ever.
 
+That queue is not fair between clients, which a review found and which is still open.
+
 The benchmarks still send their 300 announces a second to every gateway, because their load bypasses the hub.
 
 ## Replay windows

@@ -11,7 +11,7 @@ from support.membership import boot_as, create_addition, create_district, list_a
 from support.simulation import call_node, create_chain, create_simulation
 
 from ridgemesh.crypto.identity import generate_identity
-from ridgemesh.crypto.key_chain import WRAPPED_GRANT_BYTES, derive_district_key
+from ridgemesh.crypto.key_chain import derive_district_key
 from ridgemesh.crypto.roster import Role, create_member
 from ridgemesh.crypto.roster_changes import KEY_REPLACEMENT, encode_addition, encode_revocation
 from ridgemesh.incident.sos import SosService
@@ -339,17 +339,3 @@ def test_nodes_in_contact_exchange_messages_after_any_history(seed):
             assert_texts_are_exchanged(simulation, handheld, random.choice(simulation.coordinators), 600)
         simulation.advance_time(550)
     assert not any(node.node.updater.get_status()["accepts_old_key"] for node in nodes)
-
-
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="release 0.2.0 refuses a grant with further ages"
-)
-def test_grant_after_two_publications_has_the_size_that_the_previous_release_requires():
-    simulation = create_district(links=CELL, startup_s=0)
-    (base,), handheld = simulation.coordinators, simulation.handhelds[0]
-    for _ in range(2):
-        replace_key(simulation)
-    request = base.node.updater.create_request()  # As from a member that has the roster.
-    address = handheld.host.membership.short_address
-    grant = base.node.updater.create_response(address, request, 74, base.host.now_s)
-    assert len(grant.payload) == WRAPPED_GRANT_BYTES

@@ -106,6 +106,7 @@ class BoundedServer(Microdot):
         try:
             self.restart_timeout(writer)
             # The handshake starts here and not in the listener, so that the limits apply to it.
+            # No `await` may precede it, or `reader` would consume the client's first record.
             if tls := self._tls_contexts.get(writer.get_extra_info("sockname")[1]):
                 if not is_served:
                     return
