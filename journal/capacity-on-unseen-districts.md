@@ -1,0 +1,34 @@
+# Capacity on 15 unseen districts
+
+**Problem.** The first reports on cells had three to ten seeds each, and suggested that most districts carry 12,000 messages an hour. The README briefly said so. These 15 seeds, which nobody had run, show that it was wrong.
+
+All runs are simulated, with `--field`, the radio model's modem, the full backbone load and 1,800 measured seconds. None broke a promise. Commits d6b62f8c and b1bab1a ran alternately, five seeds at a time.
+The runs on one frequency send to named coordinators, because 0.6.0 cannot generate `--command`. Those on eight use `--command --plan-cells --warmup 1500`, and two coordinators unless they have the stream log, which has 20.
+
+| Percent on time | One, 4,000/h, d6b62f8c | One, 4,000/h | Eight, 10,000/h | Eight, 12,000/h | The same, stream log | Eight, 14,000/h |
+| --- | --- | --- | --- | --- | --- | --- |
+| 5001 | 99.23 | 96.21 | 96.37 | 89.16 | 90.23 | 87.31 |
+| 5002 | 98.67 | 98.72 | 99.59 | 99.35 | 99.15 | 95.33 |
+| 5003 | 99.85 | 99.75 | 99.43 | 98.92 | 95.78 | 96.16 |
+| 5004 | 82.04 | 79.38 | 97.08 | 81.67 | 76.85 | 77.75 |
+| 5005 | 99.34 | 99.70 | 99.58 | 99.57 | 99.57 | 98.81 |
+| 5006 | 86.92 | 91.76 | 99.08 | 95.21 | 92.09 | 75.99 |
+| 5007 | 99.03 | 99.12 | 98.55 | 95.15 | 95.91 | 91.56 |
+| 5008 | 90.56 | 88.02 | 83.42 | 77.14 | 82.98 | 68.67 |
+| 5009 | 99.34 | 99.53 | 99.18 | 98.74 | 98.78 | 89.38 |
+| 5010 | 98.76 | 99.60 | 99.45 | 95.56 | 99.35 | 97.32 |
+| 5011 | 99.33 | 99.28 | 99.31 | 98.57 | 99.14 | 96.46 |
+| 5012 | 96.83 | 93.81 | 97.18 | 82.83 | 82.19 | 79.02 |
+| 5013 | 99.45 | 99.26 | 99.59 | 95.70 | 98.54 | 72.00 |
+| 5014 | 99.21 | 98.96 | 99.63 | 99.24 | 99.58 | 92.27 |
+| 5015 | 95.90 | 90.92 | 99.25 | 93.62 | 99.67 | 86.10 |
+| At 99% | 8 | 7 | 10 | 3 | 6 | 0 |
+| Median | 99.03 | 98.96 | 99.25 | 95.56 | 98.54 | 89.38 |
+
+- **Cells carry about 10,000/h in the median district.** Lower loads were not run, so the worst district's capacity is unknown.
+- **Hard terrain stays hard.** The four worst at 10,000/h (5001, 5004, 5008 and 5012) also miss on one frequency, so a few links or branches probably limit both. That was not traced.
+- **The start of cells may count.** Traffic began at 750 s, cells need about 250 s, and the measurement began at 1,500 s. The earlier runs had a given plan, or 150 s more to drain that backlog. These runs do not separate the two causes.
+- **One run near the limit says little.** Two runs of a district at 12,000/h differ by up to 6 points, in either direction.
+- **One frequency may have become slightly worse.** The paired difference is -0.7 points, with a standard error of 0.6. Five districts lost 2.5 to 5 points, and one gained 5. Sequence numbers and admission control were not measured apart.
+
+Seeds 5001-5015 are no longer unseen once anything is tuned on them. The next step is the breakdown of 5004 and 5008, with a given and with a learned plan.
