@@ -116,6 +116,21 @@ def test_members_that_start_together_are_published_again_after_a_restart_of_the_
         public.restart_hub()
 
 
+def test_client_with_many_addresses_does_not_delay_the_publication_of_a_member(hubs):
+    own, public = hubs
+    client = RawPeer(own)
+    client.send_packets(create_tunnel_synthesis(own.create_identity(), own.random, bytes(32)))
+    for _ in range(60):
+        client.send_announce(own.create_identity())
+        own.advance_time(2)
+    member = SessionDriver(own)
+    member.wait_for_reports(1)
+    assert own.hub.get_status()["path_count"] == 61
+    connect_upstream(own, public)
+    own.advance_time(10)
+    assert public.hub.get_path_connection(member.identity.address) is not None
+
+
 def test_request_for_an_unknown_path_does_not_loop_between_mutual_upstreams(hubs):
     own = hubs[0]
     own.step_callbacks += [UpstreamLink(*pair).transfer_bytes for pair in (hubs, hubs[::-1])]
