@@ -179,8 +179,6 @@ class StreamLog:
         self, entries: Sequence[tuple[bytes, int, LogRow, bytes]], settled_ids: Iterable[int]
     ) -> None:
         store, settled_ids = self._store, list(settled_ids)
-        if not self._numbers:
-            stream_rows.create_tables(store)
         streams: dict[bytes, tuple[int, RangeSet]] = {}
         for stream_id, sequence, row, body in entries:
             if stream_id not in streams:

@@ -55,7 +55,7 @@ _WORKING_ROWS = {
         " OR fix_order_key = (SELECT max(fix_order_key) FROM outbox WHERE fix_order_key IS NOT NULL)",
         "incident_log": "0",
     }.items()
-}
+} | {"stream_entries": "0"}
 
 
 def _find_damaged_definitions(actual: Mapping[bytes, bytes], schema_version: int) -> dict[bytes, bytes]:

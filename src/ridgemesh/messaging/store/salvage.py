@@ -55,13 +55,15 @@ from ridgemesh.messaging.store.row_repair import (
 )
 from ridgemesh.messaging.store.schema import ASSIGN_LAST_FIX_KEY, MERGE_SOS_COPIES
 
-# Triggers rebuild the summaries, and the log is replayed.
+# Triggers rebuild the summaries, the log is replayed, and its streams are fetched again.
 _DERIVED_TABLES = (
     "contacts",
     "conversations",
     "sent_notices",
     "urgent_messages",
     "incident_log",
+    "log_streams",
+    "stream_entries",
 )
 _TIME_COLUMNS = {"inbox": "received_at_s", "outbox": "created_at_s"}
 _OUTCOME_COLUMNS = (
@@ -363,7 +365,7 @@ class Salvager:
     def _replay_incident_logs(
         self, sources: list[_Source], clock_offset_s: float, last_steady_s: float
     ) -> None:
-        """Restore the messages of the readable entries. The digests are new, so peers supply the rest."""
+        """Restore the messages of the readable entries. Peers and gateways supply the rest."""
         store = self._store
         log, contacts = self._create_log(store), store.execute_statement("SELECT * FROM logged_contacts")
         for source in reversed(sources):

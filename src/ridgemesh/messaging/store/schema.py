@@ -516,4 +516,17 @@ MIGRATIONS = (
     CREATE INDEX records_by_key ON records (kind, key, holder);
     {_format_checksum_triggers("records", "rowid")}
     """,
+    # The streams of the incident log. They are derived data, which an experimental log of schema 8 also had.
+    """
+    DROP TABLE IF EXISTS log_streams;
+    DROP TABLE IF EXISTS stream_entries;
+    CREATE TABLE log_streams (
+        stream_number INTEGER PRIMARY KEY, stream_id BLOB NOT NULL, bounds BLOB NOT NULL, checksum INTEGER
+    );
+    -- `body` is NULL unless the row has another coordinator's version of the entry.
+    CREATE TABLE stream_entries (
+        stream_number INTEGER, sequence INTEGER, row_id INTEGER, body BLOB, checksum INTEGER,
+        PRIMARY KEY (stream_number, sequence)
+    ) WITHOUT ROWID;
+    """,
 )

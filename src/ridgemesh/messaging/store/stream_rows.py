@@ -10,28 +10,11 @@ from zlib import crc32
 from ridgemesh.messaging.store.log_rows import LogRow, parse_row
 from ridgemesh.messaging.store.messages import MessageStore
 
-_TABLES = (
-    """CREATE TABLE IF NOT EXISTS log_streams (
-        stream_number INTEGER PRIMARY KEY, stream_id BLOB NOT NULL, bounds BLOB NOT NULL, checksum INTEGER
-    )""",
-    # `body` is NULL unless the row has another coordinator's version of the entry.
-    """CREATE TABLE IF NOT EXISTS stream_entries (
-        stream_number INTEGER, sequence INTEGER, row_id INTEGER, body BLOB, checksum INTEGER,
-        PRIMARY KEY (stream_number, sequence)
-    ) WITHOUT ROWID""",
-)
 _BOUND = struct.Struct(">Q")
-
-
-def create_tables(store: MessageStore) -> None:
-    for statement in _TABLES:
-        store.execute_statement(statement)
 
 
 def list_streams(store: MessageStore) -> list[tuple[int, bytes, list[int]]]:
     """Return the number, id and `RangeSet.bounds` of each stream. A damaged row has no id and no bounds."""
-    if not store.execute_statement("SELECT 1 FROM sqlite_master WHERE name = 'log_streams'"):
-        return []
     return [
         (number, stream_id, [bound for (bound,) in _BOUND.iter_unpack(bounds)])
         if checksum == crc32(stream_id + bounds, number)
