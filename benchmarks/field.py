@@ -38,7 +38,7 @@ CASE_GROUPS = {
 }
 # The generator's options that replace those of every case.
 OPTION_NAMES = {"relays", "gateways", "handhelds", "coordinators", "outsiders", "warmup", "command", "modem"}
-OPTION_NAMES |= {"frequencies", "given_plan", "plan_cells", "loss_block", "duty_cycle"}
+OPTION_NAMES |= {"frequencies", "given_plan", "loss_block", "duty_cycle"}
 OPTION_NAMES |= {"uplink_kbps", "uplink_round_trip"}
 
 

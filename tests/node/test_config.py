@@ -71,3 +71,10 @@ def test_edited_frequency_changes_the_default_duty_cycle():
     text = format_config(parse_config(create_relay_settings(915_000_000, None)))
     assert "preamble_s" not in text
     assert parse_config(text.replace("915000000", "869525000")).radio.duty_cycle_percent == 10
+
+
+@pytest.mark.parametrize("value", ["false", "true"])
+def test_stored_switch_for_cells_is_ignored(value):
+    text = 'format = 2\nrole = "relay"\n[radio]\nmodem = "kiss+tcp://127.0.0.1:1"\n'
+    config = parse_config(f"{text}plans_cells = {value}\n")
+    assert config == parse_config(text) and config.radio.frequency_count == 1

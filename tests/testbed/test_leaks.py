@@ -8,7 +8,7 @@ from ridgemesh.radio.wire.routing_items import Advertisement
 
 @pytest.mark.parametrize("leaked_bytes", [b"", b"backbone data", b"backbone bytes"])
 def test_gateway_without_an_uplink_may_send_only_a_link_report_of_its_own(leaked_bytes):
-    radio = {"frequency_count": 8, "plans_cells": True}
+    radio = {"frequency_count": 8}
     simulation = create_simulation(links=create_chain("gateway0", "gateway1"), radio=radio)
     gateway, address = simulation.gateways[1], simulation.district.short_addresses["gateway1"]
     simulation.apply_event("uplink_outage", node=gateway, duration_s=600)

@@ -46,10 +46,7 @@ class RadioParameters:
     frequency_count: int = 1  # The district's frequencies are numbered from 0.
     # After `ModemPort.tune_frequency`, the modem is inactive for this long. None if it cannot retune.
     retune_s: float | None = 0.05
-    # The relay reports its links, and follows a coordinator's plan of cells. With 8 frequencies, that carries
-    # 10,000 messages an hour instead of 4,000 (journal/cell-planning.md). It is off because cells have run on
-    # no hardware, and are not yet held to every promise under faults. Turn it on with 4 or more frequencies.
-    plans_cells: bool = False
+    follows_planner: bool = True  # No setting. The testbed clears it when it gives the plan of cells itself.
     # A LoRa modem's driver states the rest. They are no settings.
     lora: LoraSettings | None = None
     lora_header_bytes: int = 0  # Added by the firmware to each LoRa packet.

@@ -28,6 +28,7 @@ _TYPOGRAPHIC = "\u00a0\u2018\u2019\u201c\u201d"
 
 _RADIO_FIELD_NAMES = frozenset(parameter.name for parameter in fields(RadioParameters))
 _LORA_DERIVED_NAMES = ("bitrate_bps", "preamble_s", "latency_s", "jitter_s", "frequency_count", "retune_s")
+_IGNORED_KEYS = "format", "radio.plans_cells"  # Release 0.7.0 wrote the latter for every relay.
 _SETTINGS_BY_KEY = {setting.key: setting for setting in SETTINGS}
 
 
@@ -95,7 +96,7 @@ def _create_config(document: dict[str, Any]) -> NodeConfig:
     values = {
         key.rpartition(".")[2]: _parse_setting(key, value)
         for key, value in document.items()
-        if key != "format"
+        if key not in _IGNORED_KEYS
     }
     if "role" not in values:
         raise InputError("role is missing")

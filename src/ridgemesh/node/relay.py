@@ -10,6 +10,7 @@ from ridgemesh.node.health.report import RELAY_INTERVAL_MAX_S, RELAY_INTERVAL_MI
 from ridgemesh.node.planning.messages import encode_link_report
 from ridgemesh.node.planning.reporter import PlanReporter
 from ridgemesh.node.radio_node import RadioNode
+from ridgemesh.radio.access.cells.switch import supports_cells
 from ridgemesh.radio.broadcast import CellBroadcaster
 
 _REPORT_WAIT_S = RELAY_INTERVAL_MAX_S - RELAY_INTERVAL_MIN_S
@@ -26,9 +27,9 @@ class RouterNode(RadioNode):
     def __init__(self, context: NodeContext, now_s: float) -> None:
         super().__init__(context, now_s)
         self._neighbors = NeighborMonitor(self.arena)
-        self._reporter = (
-            PlanReporter(context, self.arena, now_s) if context.radio_parameters.plans_cells else None
-        )
+        parameters = context.radio_parameters
+        has_reporter = supports_cells(parameters) and parameters.follows_planner
+        self._reporter = PlanReporter(context, self.arena, now_s) if has_reporter else None
         self._broadcaster = CellBroadcaster(
             self.arena, self._roster, context.random, self._send_packet, self._list_broadcast_routes
         )

@@ -139,10 +139,9 @@ SETTINGS = (
     Setting(
         "radio.frequency_count",
         _create_range(1, FREQUENCY_COUNT_MAX),
-        "The district's frequencies. More than one requires retune_s.",
+        "The district's frequencies. More than one requires retune_s, and three or more allow cells.",
         RADIO_ROLES,
     ),
-    Setting("radio.plans_cells", bool, "Follow a coordinator's plan of cells. Experimental.", ROUTER_ROLES),
     Setting(
         "radio.retune_s",
         _create_range(0.0, 60.0),

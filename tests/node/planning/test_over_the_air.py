@@ -18,7 +18,7 @@ LINKS = [
 
 
 def create_district(startup_s=120, coordinator_count=2, **radio):
-    radio = {"frequency_count": 8, "plans_cells": True} | radio
+    radio = {"frequency_count": 8} | radio
     return create_simulation(
         links=LINKS, coordinator_count=coordinator_count, radio=radio, startup_s=startup_s
     )
@@ -101,8 +101,8 @@ def test_idle_district_returns_to_contention(busy_district):
     busy_district.assert_promises_kept()
 
 
-def test_nothing_is_reported_while_the_switch_is_off():
-    district = create_district(400, plans_cells=False)
+def test_nothing_is_reported_with_too_few_frequencies():
+    district = create_district(400, frequency_count=2)
     assert all("cell_plan" not in node.get_node_status() for node in district.coordinators)
 
 

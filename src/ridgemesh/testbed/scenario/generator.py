@@ -93,7 +93,6 @@ class GeneratorOptions:
     command: bool = _define_option(False, "Messages go to and from `command` instead of named coordinators.")
     frequencies: int = _define_option(1, "The district's number of frequencies.", 1)
     given_plan: bool = _define_option(False, "The simulator gives the relays a plan of cells, at no airtime.")
-    plan_cells: bool = _define_option(False, "A coordinator plans cells from the relays' reports.")
     loss_block: int = _define_option(0, "Apply a link's loss to each block of this many bytes in a frame.", 0)
     duty_cycle: float = _define_option(100.0, "Each radio's airtime limit, in percent of any hour.")
     modem: str = _define_option("", f"Replace the radio model's modem with {' or '.join(MODEM_CLASSES)}.")
@@ -404,8 +403,6 @@ def apply_conditions(document: JsonObject, options: GeneratorOptions) -> JsonObj
         document["radio"] = document["radio"] | {"duty_cycle_percent": options.duty_cycle}
     if options.frequencies != 1:
         document["radio"] = document["radio"] | {"frequency_count": options.frequencies}
-    if options.plan_cells:
-        document["radio"] = document["radio"] | {"plans_cells": True}
     if options.given_plan:
         document["given_plan"] = True
     if options.loss_block:

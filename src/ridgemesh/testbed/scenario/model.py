@@ -158,6 +158,7 @@ def configure_radio(
         retune_s=None if is_plain_tnc else scenario.radio.retune_s,
         frequency_count=frequency_count or scenario.radio.frequency_count,
         duty_cycle_percent=duty_cycle_percent or scenario.radio.duty_cycle_percent,
+        follows_planner=not scenario.has_given_plan,
     )
     if radio.frequency_count > 1 and not radio.can_retune:
         modem = "a plain TNC" if is_plain_tnc else f"modem {scenario.modem!r}"

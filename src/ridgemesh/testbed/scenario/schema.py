@@ -36,7 +36,6 @@ class RadioFields(Struct):
     capture_db: _NonNegative
     sense_delay_s: _NonNegative
     duty_cycle_percent: Annotated[float, Meta(ge=0.1, le=100)] | None = None
-    plans_cells: bool | None = None
     frequency_count: Annotated[int, Meta(ge=1, le=FREQUENCY_COUNT_MAX)] | None = None
 
 

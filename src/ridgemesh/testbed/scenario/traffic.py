@@ -19,7 +19,6 @@ TRAFFIC_OPTION_NAMES |= {
     "command",
     "frequencies",
     "given_plan",
-    "plan_cells",
     "loss_block",
     "duty_cycle",
     "modem",
