@@ -6,6 +6,7 @@ from hypothesis import strategies as st
 from support.wire_strategies import addresses, advertisements, beacons
 
 from ridgemesh.core.arena import Arena
+from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.core.radio_packet import NEARBY_ADDRESS, UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.radio.fragments import Reassembler, fragment_packet
 from ridgemesh.radio.tables import AddressTable, RecordList
@@ -18,14 +19,16 @@ from ridgemesh.radio.wire.frame import (
     Hop,
     encode_frame,
     measure_frame,
+    needs_escape,
     parse_frame,
 )
 
 seeded = settings(derandomize=True, deadline=None)
 table_addresses = st.sampled_from([0, 1, 2, 256, 257, 8000])
 ack_lists = st.lists(st.binary(min_size=2, max_size=2), max_size=16)
-KINDS_WITH_PEER = PacketKind.MESSAGE, PacketKind.PROOF, PacketKind.FRAGMENT
-CODED_KINDS = [kind for kind in PacketKind if kind is not PacketKind.PLAN]  # That travels as a fragment.
+RARE_KINDS = PacketKind.PLAN, PacketKind.BUNDLE, PacketKind.CUSTODY, PacketKind.CERTIFICATE
+KINDS_WITH_PEER = PacketKind.MESSAGE, PacketKind.PROOF, PacketKind.FRAGMENT, *RARE_KINDS
+CLASSES = (False, False), (True, False), (False, True)  # is_emergency, is_bulk
 DIRECTIONS = "from_handheld", "upward", "downward", "to_cell"
 
 
@@ -40,7 +43,7 @@ def draw_frame(draw, direction, hop_count_max=4):
     sender, next_hop = draw(addresses), draw(addresses.filter(lambda address: address != NEARBY_ADDRESS))
     is_upward, hops = direction in ("from_handheld", "upward"), []
     for _ in range(draw(st.integers(0, hop_count_max))):
-        kind, member, relay = draw(st.sampled_from(CODED_KINDS)), draw(addresses), draw(addresses)
+        kind, member, relay = draw(st.sampled_from(PacketKind)), draw(addresses), draw(addresses)
         peer = draw(st.just(UPLINK_ADDRESS) | addresses) if kind in KINDS_WITH_PEER else UPLINK_ADDRESS
         if direction == "from_handheld":
             member, relay = sender, next_hop
@@ -49,7 +52,11 @@ def draw_frame(draw, direction, hop_count_max=4):
         elif member == next_hop:
             continue
         endpoints = (member, peer) if is_upward else (peer, member)
-        packet = Packet(kind, *endpoints, draw(st.binary(max_size=127)), draw(st.booleans()))
+        payload = draw(st.binary(max_size=127))
+        if kind is PacketKind.FRAGMENT:
+            payload = draw(st.sampled_from(PacketKind)).to_bytes() + payload[1:]
+        packet = Packet(kind, *endpoints, payload, *draw(st.sampled_from(CLASSES)))
+        packet = packet._replace(payload=payload[: 127 - needs_escape(packet)])
         hops.append(Hop(packet, next_hop, is_upward, relay, draw(st.integers(0, ATTEMPT_ID_COUNT - 1))))
     frame = Frame(sender, hops, draw(ack_lists), draw(st.binary(max_size=16)))
     if direction == "from_handheld":
@@ -79,7 +86,7 @@ def test_frame_round_trips(direction, data):
 @given(st.data())
 def test_overhead_of_one_packet_stays_within_its_bound(direction, data):
     frame = data.draw(draw_frame(direction, 1))._replace(acks=(), indications=b"", beacon=None)
-    payload_bytes = sum(len(hop.packet.payload) for hop in frame.hops)
+    payload_bytes = sum(len(hop.packet.payload) + needs_escape(hop.packet) for hop in frame.hops)
     assert len(encode_frame(frame)) + TAG_BYTES - payload_bytes <= PACKET_OVERHEAD_BYTES_MAX
 
 
@@ -117,9 +124,29 @@ def test_record_list_keeps_the_first_records_up_to_its_capacity(record_lists):
         assert table.read_records() == records[:4]
 
 
-@pytest.mark.parametrize("size_bytes", [0, 1, 123, 124])
-def test_kind_without_a_code_travels_as_fragments(size_bytes):
-    packet = Packet(PacketKind.PLAN, 5, UPLINK_ADDRESS, bytes(range(size_bytes)))
-    reassembler, parts = Reassembler(Arena(2048)), fragment_packet(packet, 127)
-    assert {part.kind for part in parts} == {PacketKind.FRAGMENT} and len(parts) == 1 + size_bytes // 124
-    assert [reassembler.add_fragment(part) for part in parts][-1] == packet
+def encode_packet(packet):
+    return encode_frame(Frame(packet.source, [Hop(packet, 1, True, 1)])) + bytes(TAG_BYTES)
+
+
+@pytest.mark.parametrize(("size_bytes", "part_count"), [(0, 1), (126, 1), (127, 2), (560, 5)])
+@pytest.mark.parametrize(("kind", "is_bulk"), [(PacketKind.PLAN, False), (PacketKind.MESSAGE, True)])
+def test_rare_or_bulk_packet_crosses_a_hop(kind, is_bulk, size_bytes, part_count):
+    packet = Packet(kind, 5, 9, bytes(size_bytes), is_bulk=is_bulk)
+    parts = [parse_frame(encode_packet(part)).hops[0].packet for part in fragment_packet(packet, 127)]
+    assert [part.is_bulk for part in parts] == [is_bulk] * part_count
+    reassembler = Reassembler(Arena(2048))
+    assert (parts if part_count == 1 else list(map(reassembler.add_fragment, parts)))[-1] == packet
+
+
+@pytest.mark.parametrize("change", [{"is_bulk": True}, *({"kind": kind} for kind in RARE_KINDS)])
+def test_escape_costs_one_byte(change):
+    text = Packet(PacketKind.MESSAGE, 5, 9, b"text")
+    assert (
+        len(encode_packet(text)) == 9 + len(text.payload) == len(encode_packet(text._replace(**change))) - 1
+    )
+
+
+@pytest.mark.parametrize("escape_byte", [0x80 | PacketKind.ATTACH, 0xC0 | PacketKind.FRAGMENT, 0x8B, 0xFF])
+def test_invalid_escape_is_rejected(escape_byte):
+    with pytest.raises(MalformedPacketError, match="escape byte"):
+        parse_frame(encode_packet(Packet(PacketKind.FRAGMENT, 5, 9, escape_byte.to_bytes())))

@@ -11,7 +11,7 @@ RETRY_TIMEOUT_S = 180.0  # The radio network repairs nearly every loss by itself
 
 
 class PacketKind(IntEnum):
-    """Selects the payload format. Values have 4 bits, and frames use those above 10 for other items."""
+    """Selects the payload format. A kind above `HEALTH` is rare, and costs one more byte in a frame."""
 
     ATTACH = 0  # Routing: short addresses that are reachable through the source.
     FRAGMENT = 1  # Part of a longer packet; never passed to the layer above.
@@ -24,7 +24,10 @@ class PacketKind(IntEnum):
     ROUTING = 8  # A relay's report to its root; never passed to the layer above.
     GROUP = 9  # Signed group message. Every handheld in range reads a downward one.
     HEALTH = 10  # A relay's report for the coordinators.
-    PLAN = 12  # A relay's survey, or its share of the plan of cells. Frames carry it as a fragment.
+    PLAN = 12  # A relay's survey, or its share of the plan of cells.
+    BUNDLE = 13  # A whole envelope or proof that other nodes store and carry.
+    CUSTODY = 14  # A holder's answer to a bundle.
+    CERTIFICATE = 15  # A member's certificate, a page of the authority's statement, or a request for one.
 
 
 _OUTSIDER_KINDS = (
@@ -42,8 +45,11 @@ def is_for_outsider(kind: int, destination: int) -> bool:
 
 
 class Packet(NamedTuple):
+    """A packet that `is_bulk` yields to all others, and any relay may drop it. No emergency is bulk."""
+
     kind: PacketKind
     source: int
     destination: int
     payload: bytes
     is_emergency: bool = False
+    is_bulk: bool = False

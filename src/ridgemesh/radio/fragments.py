@@ -11,7 +11,7 @@ from ridgemesh.core.payloads import LinkData, parse_payload
 from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.core.sizes import ADDRESS_BYTES
 from ridgemesh.radio.link.queue import PacketQueue, compute_digest
-from ridgemesh.radio.wire.frame import Hop
+from ridgemesh.radio.wire.frame import Hop, needs_escape
 
 _HEADER = struct.Struct(">B2sB")  # packet kind, transfer id, index and count - 1 in 4 bits each
 _CLOSE_REQUEST_PREFIX = b"\2\0\0\0"  # The type of a refusal, its reason and its retry time.
@@ -35,13 +35,10 @@ def _compute_transfer_id(packet: Packet) -> bytes:
 
 
 def fragment_packet(packet: Packet, payload_bytes_max: int) -> list[Packet]:
-    """Return `packet` if its payload fits `payload_bytes_max`, or else fragments of similar size.
-
-    A kind that has no code in frames always travels as fragments, if only one.
-    """
-    if len(packet.payload) <= payload_bytes_max and packet.kind <= PacketKind.HEALTH:
+    """Return `packet` if its payload fits `payload_bytes_max`, or else fragments of similar size."""
+    if len(packet.payload) + needs_escape(packet) <= payload_bytes_max:
         return [packet]
-    fragment_count = -(-len(packet.payload) // (payload_bytes_max - _HEADER.size)) if packet.payload else 1
+    fragment_count = -(-len(packet.payload) // (payload_bytes_max - _HEADER.size))
     size_bytes = -(-len(packet.payload) // fragment_count)
     assert fragment_count <= 16
     transfer_id = _compute_transfer_id(packet)
@@ -127,7 +124,7 @@ def list_outsider_packets(parts: Iterable[Packet]) -> list[Packet]:
 
 
 class Reassembler:
-    """Keeps the newest fragments. An evicted one returns with the sender's next attempt."""
+    """Evicts bulk fragments, and then the oldest. An evicted one returns with the sender's next attempt."""
 
     def __init__(self, arena: Arena) -> None:
         self._fragments = PacketQueue(arena.allocate_region("radio_reassembly", _REASSEMBLY_BYTES))
@@ -154,7 +151,8 @@ class Reassembler:
             self.discard_transfer(packet)
         elif not is_stored:
             while not self._fragments.has_capacity([packet]):
-                self._fragments.remove_entries(self._fragments.list_entries()[:1])
+                evicted = max(self._fragments.list_entries(), key=lambda entry: entry.is_bulk)
+                self._fragments.remove_entries([evicted])
             self._fragments.append_hop(Hop(packet, 0, False), now_s=0)
         return None
 

@@ -207,7 +207,7 @@ class RadioNetwork:
 
     def send_packet(self, packet: Packet, now_s: float) -> bool:
         """Queue `packet`, unless an identical one is queued. Return False if there is no room or route."""
-        assert len(packet.payload) <= PAYLOAD_BYTES_MAX
+        assert len(packet.payload) <= PAYLOAD_BYTES_MAX and not (packet.is_emergency and packet.is_bulk)
         is_tree_broadcast = packet.kind is PacketKind.GROUP and self._router.parent  # It needs no uplink.
         if not (self.can_reach(packet.destination, now_s) or is_tree_broadcast):
             return False
@@ -239,9 +239,9 @@ class RadioNetwork:
     def list_waiting_packets(self, destination: int = 0) -> list[Packet]:
         """Return the downward packets and fragments that have not been transmitted since they arrived.
 
-        For a `destination` with a working route, omit those without one.
+        Omit bulk packets. For a `destination` with a working route, omit those without one.
         """
-        entries = [entry for entry in self._link.queue.list_entries() if entry.state < EntryState.RETAINED]
+        entries = [entry for entry in self._link.queue.list_entries() if entry.is_backlog]
         if destination and (route := self.list_route(destination)[1:]) and not self._link.is_silent(route[0]):
             entries = [entry for entry in entries if not self._link.is_stalled(entry)]
         return [self._link.queue.read_packet(entry) for entry in entries if entry.is_unsent_downward]

@@ -27,8 +27,9 @@ class _Item(NamedTuple):
         return self.sequence != _COPY_SEQUENCE
 
 
-def _get_priority(pending: PendingDelivery) -> tuple[bool, bool]:
-    return pending.packet.source != UPLINK_ADDRESS, pending.packet.is_emergency
+def _get_priority(pending: PendingDelivery) -> tuple[bool, bool, bool]:
+    packet = pending.packet
+    return not packet.is_bulk, packet.source != UPLINK_ADDRESS, packet.is_emergency
 
 
 def _encode_copy(pending: PendingDelivery) -> _Item:
@@ -45,7 +46,8 @@ def _parse_copy(item: _Item) -> PendingDelivery:
 class HoldQueue:
     """First in, first out. The radio brings 125 bytes a second, so one largest packet is enough capacity.
 
-    Copies use the space that held packets leave free. Outsiders' packets are evicted first, emergencies last.
+    Copies use the space that held packets leave free. Bulk packets are evicted first, then outsiders'
+    packets, and emergencies last.
     """
 
     STATE_BYTES = _HEADER.size + _COPY_HEADER.size + RADIO_PACKET_BYTES_MAX

@@ -15,7 +15,8 @@ MESH_TIME_QUERY = struct.Struct(">d")  # the coordinator's monotonic time
 MESH_TIME_ANSWER = struct.Struct(">d4sd")  # that time, timebase id, mesh time
 
 RECORD_SIZE = struct.Struct(">H")
-_RADIO_PACKET_HEADER = struct.Struct(">BHH?")  # kind, source, destination, is_emergency
+_RADIO_PACKET_HEADER = struct.Struct(">BHHB")  # kind, source, destination, class
+_EMERGENCY_CLASS, _BULK_CLASS = 1, 2
 RADIO_PACKET_BYTES_MAX = _RADIO_PACKET_HEADER.size + PAYLOAD_BYTES_MAX
 _DELIVERY_HEADER = struct.Struct(">HIBB")  # The fields of `Delivery` before its packet.
 _RECORD_FLAG = 16  # Only on the wire: a record and its size precede the packet.
@@ -119,14 +120,16 @@ def parse_delivery(content: bytes) -> Delivery:
 
 
 def encode_radio_packet(packet: Packet) -> bytes:
-    header = _RADIO_PACKET_HEADER.pack(packet.kind, packet.source, packet.destination, packet.is_emergency)
+    packet_class = _EMERGENCY_CLASS if packet.is_emergency else _BULK_CLASS * packet.is_bulk
+    header = _RADIO_PACKET_HEADER.pack(packet.kind, packet.source, packet.destination, packet_class)
     return header + packet.payload
 
 
 def parse_radio_packet(data: bytes) -> Packet:
     if not 0 <= len(data) - _RADIO_PACKET_HEADER.size <= PAYLOAD_BYTES_MAX:
         raise MalformedPacketError(f"forwarded radio packet has an invalid size of {len(data)} bytes")
-    kind, source, destination, is_emergency = _RADIO_PACKET_HEADER.unpack_from(data)
-    if not PacketKind.MESSAGE <= kind <= PacketKind.LINK:
+    kind, source, destination, packet_class = _RADIO_PACKET_HEADER.unpack_from(data)
+    if not (PacketKind.MESSAGE <= kind <= PacketKind.LINK or PacketKind.BUNDLE <= kind <= max(PacketKind)):
         raise MalformedPacketError(f"forwarded radio packet has invalid kind {kind}")
-    return Packet(PacketKind(kind), source, destination, data[_RADIO_PACKET_HEADER.size :], is_emergency)
+    classes = packet_class == _EMERGENCY_CLASS, packet_class == _BULK_CLASS
+    return Packet(PacketKind(kind), source, destination, data[_RADIO_PACKET_HEADER.size :], *classes)

@@ -30,6 +30,7 @@ from ridgemesh.radio.wire.proofs import parse_aggregate_proof
 ACCEPTED_ID_COUNT = 16  # The copies of a delivery arrive within 2 s, in which the radio sends 4 packets.
 
 _HOP_COUNT_MAX = 4
+_BULK_RETRY_DELAY_S = 30  # A busy radio sends one bulk packet in this time.
 
 
 class DeliveryRouter:
@@ -160,7 +161,8 @@ class DeliveryRouter:
             else:
                 is_queued = self._transmit_packet(packet, entry, now_s)
             if not is_queued:
-                self.send_result(delivery, Result.BUSY, now_s, self._backlog.compute_retry_delay_s())
+                delay_s = max(self._backlog.compute_retry_delay_s(), _BULK_RETRY_DELAY_S * packet.is_bulk)
+                self.send_result(delivery, Result.BUSY, now_s, delay_s)
                 return Verdict.RADIO_UNAVAILABLE
             accepted_ids[1:] = accepted_ids[:-1]
             accepted_ids[0] = delivery.delivery_id

@@ -17,7 +17,8 @@ _STARVED_AGE_S = 120.0  # The node gets too few frames, usually because of its d
 
 def _is_starved(context: RadioContext, entry: QueueEntry, now_s: float) -> bool:
     age_max_s = _STARVED_AGE_S * context.time_scale
-    return entry.is_unsent_downward and compute_age_s(entry.queued_stamp, now_s) > age_max_s
+    is_awaited = entry.is_unsent_downward and not entry.is_bulk
+    return is_awaited and compute_age_s(entry.queued_stamp, now_s) > age_max_s
 
 
 def has_starved_reply(context: RadioContext, link: LinkLayer, now_s: float) -> bool:
@@ -53,6 +54,8 @@ def _rank_with_age(
     So do all old probes under a low duty cycle, where the next frame is minutes away.
     """
     age_max_s = _OVERDUE_AGE_S * context.time_scale
+    if entry.is_bulk:  # It has had its wait, so it takes its turn among the routine packets.
+        return 2, 0.0
     is_downward_fragment = entry.kind == PacketKind.FRAGMENT and not entry.is_upward
     is_unsent_control = entry.kind == PacketKind.GATEWAY_CONTROL and entry.is_unsent_downward
     if (

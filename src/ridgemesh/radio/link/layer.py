@@ -24,9 +24,11 @@ from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.broadcast import is_broadcast_part
 from ridgemesh.radio.context import RadioContext
 from ridgemesh.radio.fragments import find_link_prefix, get_whole_kind, is_link_fragment, is_lookup_part
+from ridgemesh.radio.link.bulk import BULK_BYTES_MAX, compute_bulk_due_s
 from ridgemesh.radio.link.feedback import ACK_LIFETIME_S, INDICATION_COPY_COUNT, Feedback, create_indication
 from ridgemesh.radio.link.queue import (
     AWAITS_PROOF_FLAG,
+    BULK_FLAG,
     FRAME_IDS_BYTES,
     REPEATED_FLAG,
     SECONDARY_FLAG,
@@ -48,7 +50,7 @@ _PROOF_SHARE = 0.93
 _FORWARDED_LIFETIME_S = 300.0
 _OWN_LIFETIME_S = 900.0
 _RETENTION_S = 150.0
-_NEW_MESSAGE_KINDS = PacketKind.MESSAGE, PacketKind.FRAGMENT, PacketKind.OUTSIDER_DATA
+_NEW_MESSAGE_KINDS = PacketKind.MESSAGE, PacketKind.FRAGMENT, PacketKind.OUTSIDER_DATA, PacketKind.BUNDLE
 _CONTROL_KINDS = PacketKind.ATTACH, PacketKind.GATEWAY_CONTROL, PacketKind.HEALTH
 _PROOF_COPY_COUNT_MAX = 4
 _RESENT_PROOF_COUNT = 2
@@ -68,6 +70,9 @@ _LAST_HOP_ATTEMPT_COUNT_MAX = 8
 
 class Routes(Protocol):
     """What the link layer asks of routing, and reports to it."""
+
+    @property
+    def busy_share(self) -> float: ...
 
     def get_next_hop(self, entry: QueueEntry) -> int:
         """Return 0 if there is no route now."""
@@ -119,6 +124,11 @@ def _has_frame_id(own_ids: bytes, frame_ids: Sequence[bytes]) -> bool:
     return any(own_ids[index : index + ACK_BYTES] in frame_ids for index in range(0, len(own_ids), ACK_BYTES))
 
 
+def _get_fragment_group(entry: QueueEntry) -> tuple[int, bool, bool]:
+    """The fragments of one group have the same route, and none waits for packets of a higher class."""
+    return entry.kind, entry.prefers_secondary_route, entry.is_bulk
+
+
 def is_new_message(packet: Packet) -> bool:
     """Return whether an upward packet is routine new work, which a node with a long backlog refuses."""
     return packet.kind in _NEW_MESSAGE_KINDS and not (
@@ -159,6 +169,7 @@ class LinkLayer:
         self._answered_frame = 0, 0, -math.inf
         self._message_pause_end_s = -math.inf  # No new message goes to a relay before this time.
         self._control_pause_end_s = -math.inf  # Likewise for updates, announces and health reports.
+        self._bulk_sent_s = self._bulk_due_s = -math.inf
         self._updated_s = 0.0
         self.acknowledged_s = -math.inf
         self.retransmission_count = self.drop_count = 0
@@ -197,10 +208,16 @@ class LinkLayer:
             share = 1.0
         elif hops[0].packet.kind in (PacketKind.PROOF, PacketKind.OUTSIDER_PROOF, PacketKind.ROUTING):
             share = _PROOF_SHARE
-        while not self.queue.has_capacity((hop.packet for hop in hops), share):
-            if not (retained_entries := self.list_entries(EntryState.RETAINED)):
+        packets = [hop.packet for hop in hops]
+        if packets[0].is_bulk and self.queue.measure_bulk_bytes(packets) > BULK_BYTES_MAX:
+            return False
+        while not self.queue.has_capacity(packets, share):
+            evicted_entries = self.list_entries(EntryState.RETAINED)[:1]
+            if not (evicted_entries or packets[0].is_bulk):
+                evicted_entries = [entry for entry in self.queue.list_entries() if entry.is_bulk][-1:]
+            if not evicted_entries:
                 return False
-            self.queue.remove_entries(retained_entries[:1])
+            self.queue.remove_entries(evicted_entries)
         return True
 
     def list_entries(self, state: EntryState) -> list[QueueEntry]:
@@ -217,14 +234,16 @@ class LinkLayer:
         return not next_hop or self._routes.is_silent_relay(next_hop) or self._routes.is_unreachable(next_hop)
 
     def list_sendable_entries(self, now_s: float) -> list[QueueEntry]:
-        """Return the waiting entries that have a route, with their next hops."""
-        return [
+        """Return the waiting entries that have a route, with their next hops. At most one is bulk."""
+        entries = [
             entry._replace(next_hop=next_hop)
             for entry in self._list_unblocked_entries()
             if entry.state == EntryState.WAITING
             and (next_hop := self._routes.get_next_hop(entry))
             and self._get_pause_end_s(entry, next_hop) <= now_s
         ]
+        later_bulk_entries = [entry for entry in entries if entry.flags & BULK_FLAG][1:]
+        return [entry for entry in entries if entry not in later_bulk_entries]
 
     def _list_unblocked_entries(self) -> list[QueueEntry]:
         """Omit the waiting content, or its first fragment, that would overtake its link's round-trip packet.
@@ -257,6 +276,8 @@ class LinkLayer:
         self.update_timers(now_s)
 
     def _get_pause_end_s(self, entry: QueueEntry, next_hop: int) -> float:
+        if entry.flags & BULK_FLAG:
+            return max(self._bulk_due_s, self._message_pause_end_s if entry.is_upward else -math.inf)
         if entry.kind in _CONTROL_KINDS and entry.is_upward and self._control_pause_end_s > -math.inf:
             is_urgent = entry.is_emergency or is_lookup_part(self.queue.read_packet(entry))
             return -math.inf if is_urgent else self._control_pause_end_s
@@ -276,7 +297,7 @@ class LinkLayer:
     def record_transmission(self, entries: Iterable[QueueEntry], frame_id: bytes, now_s: float) -> None:
         self.feedback.record_frame()
         for entry in entries:
-            self.retransmission_count += entry.attempt_count > 0
+            self._count_attempt(entry, now_s)
             if entry.kind == PacketKind.PROOF and not (needs_ack(entry) or self._is_handheld):
                 for handheld in list_recipients(self.queue.read_packet(entry)):
                     self.feedback.add_indication(handheld)
@@ -290,6 +311,11 @@ class LinkLayer:
             )
         self.update_timers(now_s)
 
+    def _count_attempt(self, entry: QueueEntry, now_s: float) -> None:
+        self.retransmission_count += entry.attempt_count > 0
+        if entry.is_bulk:
+            self._bulk_sent_s = now_s
+
     def record_attempts(
         self,
         entries: Collection[QueueEntry],
@@ -299,7 +325,7 @@ class LinkLayer:
     ) -> None:
         """Record a frame that leaves at a known time. Each entry fails at `get_due_s`, unless settled."""
         for entry in entries:
-            self.retransmission_count += entry.attempt_count > 0
+            self._count_attempt(entry, now_s)
             state, due_s = EntryState.SENT, get_due_s(entry)
             if not needs_ack(entry):
                 state, due_s = EntryState.RETAINED, due_s + _RETENTION_S * self._context.time_scale
@@ -402,9 +428,9 @@ class LinkLayer:
                 )
         fragments = [entry for entry in entries if self._is_handheld and entry.kind == PacketKind.FRAGMENT]
         finished_entries = [e for e in entries if not e.flags & AWAITS_PROOF_FLAG and e not in fragments]
-        for is_secondary in False, True:  # The two groups can have different routes.
-            if group := [entry for entry in fragments if entry.prefers_secondary_route == is_secondary]:
-                finished_entries += self._accept_fragments(group, now_s)
+        for key in sorted(set(map(_get_fragment_group, fragments))):
+            group = [entry for entry in fragments if _get_fragment_group(entry) == key]
+            finished_entries += self._accept_fragments(group, now_s)
         return [entry for entry in finished_entries if not self._start_second_copy(entry, now_s)]
 
     def _start_second_copy(self, entry: QueueEntry, now_s: float) -> bool:
@@ -422,8 +448,8 @@ class LinkLayer:
         """Keep a handheld's fragments until one relay has had them all, since two trees cannot join them."""
         for entry in entries:
             self.queue.store_entry(entry._replace(state=EntryState.ACCEPTED, due_s=now_s + self._lifetime_s))
-        group = PacketKind.FRAGMENT, entries[0].prefers_secondary_route
-        fragments = [e for e in self.queue.list_entries() if (e.kind, e.prefers_secondary_route) == group]
+        group = _get_fragment_group(entries[0])
+        fragments = [entry for entry in self.queue.list_entries() if _get_fragment_group(entry) == group]
         strays = [
             e for e in fragments if e.state == EntryState.ACCEPTED and e.next_hop != entries[0].next_hop
         ]
@@ -514,8 +540,8 @@ class LinkLayer:
         self.remove_entries(expired_entries + self._fail_entries(lost_entries, False, now_s), now_s)
 
     def _get_expiry_s(self, entry: QueueEntry, now_s: float) -> float:
-        """A packet that was admitted for the way down is transmitted at least once."""
-        if entry.is_unsent_downward:
+        """A packet that was admitted for the way down is transmitted at least once, unless it is bulk."""
+        if entry.is_unsent_downward and not entry.is_bulk:
             return math.inf
         return now_s + self._lifetime_s - compute_age_s(entry.queued_stamp, now_s)
 
@@ -576,7 +602,13 @@ class LinkLayer:
         """Recompute the three times after a change to the queue or the routes."""
         self.due_s = self.emergency_due_s = self.timer_s = math.inf
         self._updated_s = now_s
-        for entry in self._list_unblocked_entries():
+        entries = self._list_unblocked_entries()
+        if bulk_entries := [entry for entry in entries if entry.flags & BULK_FLAG]:
+            has_others = any(entry.is_backlog and not self.is_stalled(entry) for entry in entries)
+            self._bulk_due_s = compute_bulk_due_s(
+                self._context, bulk_entries, has_others, self._routes.busy_share, self._bulk_sent_s, now_s
+            )
+        for entry in entries:
             if entry.state != EntryState.WAITING:
                 self.timer_s = min(self.timer_s, entry.due_s)
                 continue

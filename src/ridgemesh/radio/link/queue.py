@@ -21,20 +21,26 @@ AWAITS_PROOF_FLAG = 0x04
 # The packet has been accepted before. It now asks its relay for a retained proof, or goes to a second hub.
 REPEATED_FLAG = 0x08
 SECONDARY_FLAG = 0x10  # The parent has taken this packet for a handheld. It now takes the secondary route.
-_ATTEMPT_ID_SHIFT = 5
+BULK_FLAG = 0x20
+_ATTEMPT_ID_SHIFT = 6
 _STAMPS_PER_S = 8
 _STAMP_MODULUS = 2**16
-_KINDS = tuple(PacketKind)
+_KINDS = {kind.value: kind for kind in PacketKind}
+
+
+def _create_flags(packet: Packet, is_upward: bool) -> int:
+    return _UPWARD_FLAG * is_upward | _EMERGENCY_FLAG * packet.is_emergency | BULK_FLAG * packet.is_bulk
 
 
 @cache_in_simulation(256)
 def compute_digest(packet: Packet, is_upward: bool) -> bytes:
     """Name a packet by its content. One that turns at the root passes a relay once in each direction.
 
-    An emergency copy has its own name, so that it is not merged into a routine copy that is still queued.
+    Each class has its own name, so that an emergency is not merged into a routine copy that is still queued.
     """
-    flags = _UPWARD_FLAG * is_upward | _EMERGENCY_FLAG * packet.is_emergency
-    header = struct.pack(">BBHH", packet.kind, flags, packet.source, packet.destination)
+    header = struct.pack(
+        ">BBHH", packet.kind, _create_flags(packet, is_upward), packet.source, packet.destination
+    )
     return blake2s(header + packet.payload, digest_size=4).digest()
 
 
@@ -104,6 +110,15 @@ class QueueEntry(NamedTuple):
     def is_emergency(self) -> bool:
         return bool(self.flags & _EMERGENCY_FLAG)
 
+    @property
+    def is_bulk(self) -> bool:
+        return bool(self.flags & BULK_FLAG)
+
+    @property
+    def is_backlog(self) -> bool:
+        """Whether the packet is unacknowledged and not bulk. The others give way to any new packet."""
+        return self.state < EntryState.RETAINED and not self.flags & BULK_FLAG
+
 
 _create_entry = partial(tuple.__new__, QueueEntry)
 
@@ -125,15 +140,18 @@ class PacketQueue:
         size_bytes = sum(_HEADER.size + len(packet.payload) for packet in packets)
         return self.used_bytes + size_bytes <= self._region.limit_bytes * capacity_share
 
+    def measure_bulk_bytes(self, new_packets: Iterable[Packet]) -> int:
+        """Return the bytes of the queued bulk packets together with `new_packets`."""
+        sizes = [entry.payload_bytes for entry in self.list_entries() if entry.is_bulk]
+        return sum(_HEADER.size + size for size in [*sizes, *(len(new.payload) for new in new_packets)])
+
     def measure_backlog_bytes(self, is_excluded: Callable[[QueueEntry], bool]) -> int:
-        """Return the bytes of the packets that are unacknowledged. The others give way to any new packet."""
-        entries = (entry for entry in self.list_entries() if entry.state < EntryState.RETAINED)
+        entries = (entry for entry in self.list_entries() if entry.is_backlog)
         return sum(_HEADER.size + entry.payload_bytes for entry in entries if not is_excluded(entry))
 
     def append_hop(self, hop: Hop, now_s: float, delay_s: float = 0.0, frame_id: bytes = b"") -> None:
         """Append the packet of `hop`, for which there must be room."""
         packet = hop.packet
-        flags = _UPWARD_FLAG * hop.is_upward | _EMERGENCY_FLAG * packet.is_emergency
         entry = QueueEntry(
             offset=self.used_bytes,
             digest=compute_digest(packet, hop.is_upward),
@@ -145,7 +163,7 @@ class PacketQueue:
             attempt_count=0,
             frame_ids=frame_id,
             kind=packet.kind,
-            flags=flags | hop.attempt_id << _ATTEMPT_ID_SHIFT,
+            flags=_create_flags(packet, hop.is_upward) | hop.attempt_id << _ATTEMPT_ID_SHIFT,
             source=packet.source,
             destination=packet.destination,
             relay=hop.relay,
@@ -175,7 +193,8 @@ class PacketQueue:
     def read_packet(self, entry: QueueEntry) -> Packet:
         start = entry.offset + _HEADER.size
         payload = bytes(self._buffer[start : start + entry.payload_bytes])
-        return Packet(_KINDS[entry.kind], entry.source, entry.destination, payload, entry.is_emergency)
+        kind = _KINDS[entry.kind]
+        return Packet(kind, entry.source, entry.destination, payload, entry.is_emergency, entry.is_bulk)
 
     def read_hop(self, entry: QueueEntry) -> Hop:
         return Hop(self.read_packet(entry), entry.next_hop, entry.is_upward, entry.relay, entry.attempt_id)

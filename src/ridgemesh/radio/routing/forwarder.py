@@ -259,7 +259,8 @@ class Forwarder:
             is_accepted = self._link.enqueue_hops([hop], now_s, frame.frame_id)
         if is_accepted:
             self._duplicates.add_key(key, now_s)
-        return is_accepted
+        # Retries on this hop would take airtime from other packets, so its source repeats a bulk packet.
+        return is_accepted or packet.is_bulk
 
     def _turn_waiting_packets(self, router: RelayRouter, handheld: int, now_s: float) -> None:
         """Send down the packets that a root without an uplink has kept for lack of a route to `handheld`."""

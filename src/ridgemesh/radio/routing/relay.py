@@ -33,7 +33,7 @@ _DEGRADED_ROOT_COST = 10.0
 _SILENT_ROOT_COST = 32.0  # Only handhelds without another relay then use it, and so test its receiver.
 _SOLICITATION_COUNT = 3
 # Any root uses these. A fragment can be part of a broadcast.
-_TREE_KINDS = PacketKind.ATTACH, PacketKind.ROUTING, PacketKind.GROUP, PacketKind.FRAGMENT
+_TREE_KINDS = PacketKind.ATTACH, PacketKind.ROUTING, PacketKind.GROUP, PacketKind.PLAN, PacketKind.FRAGMENT
 _FIRST_REPORT_DELAY_S = 40.0  # A relay in a boot loop sends none.
 _REPORT_WINDOW_PER_HOP_S = 10.0  # The reports of a deep branch all cross its first link.
 _PAGING_FAILURE_COUNT = 3

@@ -66,16 +66,23 @@ _FEEDBACK_COUNT_MAX = 7
 _ADMISSION_STEPS_PER_LEVEL = 16  # A body of one byte is that level, and not a beacon.
 _EMERGENCY_FLAG = 0x08
 _RELAY_FLAG = 0x04
+# The first payload byte of an item with the code FRAGMENT: these flags, and the kind of the whole packet.
+_WHOLE_FLAG = 0x80  # The packet is not fragmented, and its payload follows.
+_BULK_FLAG = 0x40
+_KIND_MASK = 0x3F
 # A packet's peer is the destination of an upward packet, and the source of a downward one.
 _PROOF_WITHOUT_PEER = 11
 _CODES_WITH_PEER = PacketKind.MESSAGE, PacketKind.PROOF, PacketKind.FRAGMENT
-_KINDS_BY_CODE = {kind.value: kind for kind in PacketKind} | {_PROOF_WITHOUT_PEER: PacketKind.PROOF}
+_KINDS = {kind.value: kind for kind in PacketKind}
+_KINDS_BY_CODE = _KINDS | {_PROOF_WITHOUT_PEER: PacketKind.PROOF}
 _BYTE_CLASSES: dict[int, str] = {
     PacketKind.ATTACH: "control",
     PacketKind.ROUTING: "control",
     PacketKind.GATEWAY_CONTROL: "control",
     PacketKind.HEALTH: "control",
     PacketKind.PLAN: "control",
+    PacketKind.CUSTODY: "control",
+    PacketKind.CERTIFICATE: "control",
     PacketKind.PROOF: "proof",
     PacketKind.OUTSIDER_PROOF: "proof",
 }
@@ -208,9 +215,31 @@ def _get_implied_peer(next_hop: int, is_from_handheld: bool) -> int:
     return NEARBY_ADDRESS if is_from_handheld and next_hop == NEARBY_ADDRESS else UPLINK_ADDRESS
 
 
+def needs_escape(packet: Packet) -> bool:
+    """Return whether frames carry `packet` with the code FRAGMENT and a byte for its kind and class."""
+    return packet.kind > PacketKind.HEALTH or (packet.is_bulk and packet.kind is not PacketKind.FRAGMENT)
+
+
+def _escape_packet(packet: Packet) -> Packet:
+    payload = (_WHOLE_FLAG | packet.kind).to_bytes() * needs_escape(packet) + packet.payload
+    first_byte = (payload[0] | _BULK_FLAG * packet.is_bulk).to_bytes()
+    return packet._replace(kind=PacketKind.FRAGMENT, payload=first_byte + payload[1:])
+
+
+def _unescape_packet(item: Packet) -> Packet:
+    flags, payload = item.payload[0], item.payload[1:]
+    packet = item._replace(is_bulk=bool(flags & _BULK_FLAG) and not item.is_emergency)
+    if not flags & _WHOLE_FLAG:
+        return packet._replace(payload=(flags & _KIND_MASK).to_bytes() + payload)
+    packet = packet._replace(kind=_KINDS.get(flags & _KIND_MASK, PacketKind.FRAGMENT), payload=payload)
+    if not needs_escape(packet):
+        raise MalformedPacketError(f"escape byte {flags:#04x} names neither a rare kind nor a bulk packet")
+    return packet
+
+
 def can_encode_packet(packet: Packet, is_upward: bool) -> bool:
     """Return False if `packet` has a peer address for which its kind has no field."""
-    if packet.kind in _CODES_WITH_PEER:
+    if packet.kind in _CODES_WITH_PEER or needs_escape(packet):
         return True
     if is_upward:
         return packet.destination in (UPLINK_ADDRESS, NEARBY_ADDRESS)
@@ -220,6 +249,8 @@ def can_encode_packet(packet: Packet, is_upward: bool) -> bool:
 def encode_hop(hop: Hop, sender: int, is_from_handheld: bool, has_length: bool) -> bytes:
     """Encode `hop`, omitting each address that the frame implies."""
     packet = hop.packet
+    if packet.is_bulk or needs_escape(packet):
+        packet = _escape_packet(packet)
     member, peer = packet.source, packet.destination
     if not hop.is_upward:
         member, peer = peer, member
@@ -338,6 +369,8 @@ def _parse_hop(body: bytes, offset: int, frame: Frame, next_hop: int, direction:
     source, destination = (member, peer) if is_upward else (peer, member)
     kind, is_emergency = _KINDS_BY_CODE[flags >> 4], bool(flags & _EMERGENCY_FLAG)
     packet = Packet(kind, source, destination, body[offset:end], is_emergency)
+    if kind is PacketKind.FRAGMENT and packet.payload:
+        packet = _unescape_packet(packet)
     next_hop = member if direction == _TO_CELL else next_hop
     return Hop(packet, next_hop, is_upward, relay, flags % ATTEMPT_ID_COUNT), end
 
