@@ -141,6 +141,9 @@ class Endpoint:
     def get_retry_timeout_s(self, destination):
         return 0
 
+    def get_overload_age_s(self, now_s):
+        return math.inf
+
     def has_many_emergencies(self, now_s):
         return False
 

@@ -41,6 +41,9 @@ class PacketNetwork(Protocol):
     def has_many_emergencies(self, now_s: float) -> bool:
         """Return whether the emergencies of several other nodes are using the same channel now."""
 
+    def get_overload_age_s(self, now_s: float) -> float:
+        """Return how long ago this node last saw its channel or a relay in range overloaded, or infinity."""
+
     def expect_proof(self, packet: Packet) -> None:
         """Note that a proof answers the queued `packet`, which the caller then cancels."""
 

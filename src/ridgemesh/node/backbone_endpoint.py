@@ -1,5 +1,6 @@
 """An endpoint with its own connection to a hub: the outsider role, and the base class of the coordinator."""
 
+import math
 import struct
 from collections import OrderedDict
 from typing import Any
@@ -131,6 +132,9 @@ class BackboneEndpointNode(EndpointNode):
 
     def has_many_emergencies(self, now_s: float) -> bool:
         return False
+
+    def get_overload_age_s(self, now_s: float) -> float:
+        return math.inf
 
     def expect_proof(self, packet: Packet) -> None:
         pass

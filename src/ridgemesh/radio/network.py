@@ -231,6 +231,9 @@ class RadioNetwork:
     def has_many_emergencies(self, now_s: float) -> bool:
         return self._congestion.emergencies.has_many_senders(now_s)
 
+    def get_overload_age_s(self, now_s: float) -> float:
+        return self._congestion.get_overload_age_s(now_s)
+
     def expect_proof(self, packet: Packet) -> None:
         """Repeat the queued `packet` on its first hop if its proof seems lost, until it is cancelled."""
         if packet.kind is PacketKind.MESSAGE:

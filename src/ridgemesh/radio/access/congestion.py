@@ -92,7 +92,7 @@ class CongestionControl:
         self._retry_share_target = (
             _RETRY_SHARE_TARGET if parameters.is_persistence_honored else _FIRMWARE_RETRY_SHARE_TARGET
         )
-        self._overload_end_s = -math.inf
+        self._overload_s = -math.inf
         self.takes_turns = False  # As of the last frame that was due.
         self._level_max = _LEVEL_MAX if parameters.is_persistence_honored else _FIRMWARE_LEVEL_MAX
         self._access_delay_s = context.access_delay_s
@@ -151,12 +151,15 @@ class CongestionControl:
         """
         if not is_emergency or self.emergencies.is_single(now_s):
             return is_emergency
-        is_overloaded = now_s < self._overload_end_s or self.get_level(now_s) >= _OVERLOAD_LEVEL
+        is_overloaded = self.get_overload_age_s(now_s) < _OVERLOAD_MEMORY_S * self._context.time_scale
         return is_overloaded and not self.emergencies.has_many_senders(now_s)
 
     def record_overload(self, now_s: float) -> None:
         """Note that a relay in range, or this one, is full or saturated."""
-        self._overload_end_s = now_s + _OVERLOAD_MEMORY_S * self._context.time_scale
+        self._overload_s = now_s
+
+    def get_overload_age_s(self, now_s: float) -> float:
+        return 0.0 if self.get_level(now_s) >= _OVERLOAD_LEVEL else now_s - self._overload_s
 
     def get_window_s(self, now_s: float, is_emergency: bool = False) -> float:
         relay_unit_s = _DENSE_RELAY_WINDOW_S if self.takes_turns else _RELAY_WINDOW_S
