@@ -68,7 +68,8 @@ def test_largest_payload_is_forwarded_through_a_challenge():
     server = rig.gateways[1]
     server.attach_handheld(handheld)
     rig.advance_time(5)
-    server.arena._views["replay_windows"][:] = bytes(server.arena.get_buffer_sizes()["replay_windows"])
+    windows = server.arena._exports["replay_windows"].raw()
+    windows[:] = bytes(len(windows))
     rig.coordinator.send_message(handheld, b"\x7e" * PAYLOAD_BYTES_MAX)
     rig.advance_time(2)
     assert server.list_messages() == [b"\x7e" * PAYLOAD_BYTES_MAX]

@@ -6,6 +6,7 @@ from support.simulation import create_simulation
 from ridgemesh.crypto.roster import Role
 from ridgemesh.node import gateway
 from ridgemesh.node.factory import create_node
+from ridgemesh.testbed.checker.state import ITEM_COUNT_MAX, OBJECT_BYTES_MAX
 
 
 @pytest.mark.parametrize("owner", [None, gateway.GatewayNode, gateway], ids=["instance", "class", "module"])
@@ -38,6 +39,16 @@ def test_table_outside_the_arena_breaks_p3(role, name, table):
     simulation = create_simulation(relay_count=1, node_factory=create_oversized_node, startup_s=1)
     violations = simulation.create_report()["violations"]
     assert [(violation["promise"], violation["node"]) for violation in violations] == [("P3", name)]
+
+
+def test_routers_keep_a_margin_below_the_limits(monkeypatch):
+    """A loaded district adds about 1,000 bytes to this measurement, and a real process about 770."""
+    monkeypatch.setenv("RIDGEMESH_STREAM_LOG", "1")
+    simulation = create_simulation(relay_count=1, radio={"frequency_count": 8})
+    for node in simulation.gateways + simulation.relays:
+        state, role = node.host.measure_status()["state"], node.host.role
+        assert state["object_bytes"] <= OBJECT_BYTES_MAX[role] - 3000, role
+        assert state["item_count"] <= ITEM_COUNT_MAX[role] - 10, role
 
 
 def test_peak_state_bytes_follows_the_entries_in_use():

@@ -1,6 +1,7 @@
 """Start-up allocation of all long-lived relay and gateway state from one budget."""
 
 from dataclasses import dataclass
+from pickle import PickleBuffer
 
 from ridgemesh.core.errors import InputError
 
@@ -25,12 +26,13 @@ class Arena:
 
     def __init__(self, budget_bytes: int) -> None:
         self.budget_bytes = budget_bytes
-        # An exported view makes any attempt to resize the bytearray raise BufferError.
-        self._views: dict[str, memoryview] = {}
+        # An export makes any attempt to resize the bytearray raise BufferError. A `PickleBuffer` holds one in
+        # 120 bytes, and a `memoryview` in 312. A gateway has about 60 buffers.
+        self._exports: dict[str, PickleBuffer] = {}
 
     @property
     def allocated_bytes(self) -> int:
-        return sum(map(len, self._views.values()))
+        return sum(self.get_buffer_sizes().values())
 
     @property
     def remaining_bytes(self) -> int:
@@ -38,14 +40,14 @@ class Arena:
 
     def allocate_buffer(self, name: str, size_bytes: int) -> bytearray:
         """Return `size_bytes` zeroed bytes that cannot be resized."""
-        assert name not in self._views, f"buffer {name!r} is already allocated"
+        assert name not in self._exports, f"buffer {name!r} is already allocated"
         if not 0 <= size_bytes <= self.remaining_bytes:
             raise InputError(
                 f"state_budget_bytes={self.budget_bytes} is too small: table {name!r} requires "
                 f"{size_bytes} bytes and {self.remaining_bytes} remain"
             )
         buffer = bytearray(size_bytes)
-        self._views[name] = memoryview(buffer)
+        self._exports[name] = PickleBuffer(buffer)
         return buffer
 
     def allocate_region(self, name: str, size_bytes: int) -> Region:
@@ -53,7 +55,7 @@ class Arena:
         return Region(self.allocate_buffer(name, size_bytes), size_bytes)
 
     def get_buffer_sizes(self) -> dict[str, int]:
-        return {name: len(view) for name, view in self._views.items()}
+        return {name: len(export.raw()) for name, export in self._exports.items()}
 
     def copy_buffer(self, name: str) -> bytes:
-        return bytes(self._views[name])
+        return bytes(self._exports[name])

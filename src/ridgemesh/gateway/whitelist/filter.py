@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from enum import IntEnum
+from itertools import product
 from typing import Any
 
 from ridgemesh.backbone.framing import ESCAPE, FLAG, PACKET_BYTES_MIN, escape_bytes, unescape_bytes
@@ -21,6 +22,7 @@ from ridgemesh.gateway.whitelist.hash_table import HashTable
 # The delivery of a 560-byte radio payload has 667 bytes. Only an announce can be longer.
 PACKET_BYTES_MAX = 720
 
+_ROUTED_FLAGS_MASK = FLAG_ACCESS_CODE | FLAG_HEADER_2 | DESTINATION_TYPE_MASK | PACKET_TYPE_MASK
 _KIND_BY_FLAGS = {
     PacketType.DATA | DestinationType.SINGLE: EntryKind.LOCAL,
     PacketType.DATA | DestinationType.PLAIN: EntryKind.LOCAL,  # A path request.
@@ -51,11 +53,22 @@ class Verdict(IntEnum):
 _Route = tuple[int, slice, memoryview, bytearray, int, HashTable]
 
 
-def _create_route(flags: int, table: HashTable) -> _Route:
+def _get_key_offset(flags: int) -> int:
     offset = 2 + (ADDRESS_BYTES if flags & FLAG_HEADER_2 else 0)
     if flags & DESTINATION_TYPE_MASK == DestinationType.PLAIN:
         offset += ADDRESS_BYTES + 1  # A path request is filtered by the address at the start of its body.
-    return offset, slice(offset + ADDRESS_BYTES), table.index, table.rows, table.row_bytes, table
+    return offset
+
+
+def _create_routes(tables: tuple[HashTable, ...]) -> tuple[_Route | None, ...]:
+    """Return the route for each value of a packet's first byte. Values with equal routes share one."""
+    routes: dict[int, _Route] = {}
+    shared_routes: dict[tuple[int, EntryKind], _Route] = {}
+    for (flags, kind), header_flag in product(_KIND_BY_FLAGS.items(), (0, FLAG_HEADER_2)):
+        offset, table = _get_key_offset(flags | header_flag), tables[kind]
+        route = offset, slice(offset + ADDRESS_BYTES), table.index, table.rows, table.row_bytes, table
+        routes[flags | header_flag] = shared_routes.setdefault((offset, kind), route)
+    return tuple(routes.get(flags & _ROUTED_FLAGS_MASK) for flags in range(256))
 
 
 class BoundaryFilter:
@@ -77,13 +90,7 @@ class BoundaryFilter:
         self._partial_bytes = 0
         self._is_escape_pending = False
         self._is_discarding = True  # Until the next flag.
-        routes = {
-            flags | header_flag: _create_route(flags | header_flag, tables[kind])
-            for flags, kind in _KIND_BY_FLAGS.items()
-            for header_flag in (0, FLAG_HEADER_2)
-        }
-        mask = FLAG_ACCESS_CODE | FLAG_HEADER_2 | DESTINATION_TYPE_MASK | PACKET_TYPE_MASK
-        self._routes = tuple(routes.get(flags & mask) for flags in range(256))
+        self._routes = _create_routes(tables)
 
     def reset_stream(self) -> None:
         """Discard the partial frame. Call this for each new connection."""

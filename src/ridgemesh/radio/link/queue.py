@@ -3,7 +3,7 @@
 import struct
 from collections.abc import Callable, Iterable
 from enum import IntEnum
-from functools import partial
+from functools import cache, partial
 from hashlib import blake2s
 from typing import NamedTuple
 
@@ -25,7 +25,7 @@ BULK_FLAG = 0x20
 _ATTEMPT_ID_SHIFT = 6
 _STAMPS_PER_S = 8
 _STAMP_MODULUS = 2**16
-_KINDS = {kind.value: kind for kind in PacketKind}
+_get_kind = cache(PacketKind)
 
 
 def _create_flags(packet: Packet, is_upward: bool) -> int:
@@ -193,7 +193,7 @@ class PacketQueue:
     def read_packet(self, entry: QueueEntry) -> Packet:
         start = entry.offset + _HEADER.size
         payload = bytes(self._buffer[start : start + entry.payload_bytes])
-        kind = _KINDS[entry.kind]
+        kind = _get_kind(entry.kind)
         return Packet(kind, entry.source, entry.destination, payload, entry.is_emergency, entry.is_bulk)
 
     def read_hop(self, entry: QueueEntry) -> Hop:
