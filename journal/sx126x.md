@@ -68,7 +68,7 @@ These are single simulated runs at aa2cb9a8, with `--field --frequencies 8 --pla
 | 3401, with a latency of 15-25 ms in place of the assumed 1-11 ms | 99.7% | 23 s |
 | 3402, with the testbed's own modem | 89.6% | 26 s |
 
-So the assumed latency does not carry the result, and the miss on 3402 is not the modem's. Its cause was not traced.
+The model first assumed 1-11 ms, which no source or measurement supports. It now has the 15-25 ms of the other modems. The assumed latency did not carry the result, and the miss on 3402 is not the modem's. Its cause was not traced.
 
 A district of 60 handhelds and 7 relays (seed 3002, 1,500/h, 7 measured minutes, at ee8178ac) also ran as real processes, with the driver on an emulated chip at every radio.
 All 172 messages were on time, with a median of 18.4 s and a p99 of 47 s, against 18.1 and 45 s in the simulator. Both gateways broke P3's limit on objects beside the buffers,

@@ -29,6 +29,7 @@ TARGET = (
 RESET_PIN, BUSY_PIN, SELECT_PIN, TRANSMIT_PIN, RECEIVE_PIN = 1, 2, 4, 5, 6
 LONG_FRAME = bytes(range(255))
 LONG_FRAME_S = 280.25 * 0.008192
+LATENCY_MEAN_S = 0.02  # From the end of a decoded frame until the emulated chip reports it.
 
 
 class Board:
@@ -149,15 +150,15 @@ def test_chip_needs_much_less_than_the_stated_retune_time_and_latency(board):
         run_step()
         durations_s.append(board.chip.elapsed_s + board.chip.busy_s - start_s)
     assert board.finish_run() == [(LONG_FRAME, 12.25)]
-    assert durations_s[0] < 0.001 and durations_s[1] < 0.002  # Of the 0.01 and 0.011 s that nodes allow.
+    assert durations_s[0] < 0.001 and durations_s[1] < 0.002  # Of the 0.01 and 0.025 s that nodes allow.
 
 
 @pytest.mark.parametrize(
     ("submitted_at_s", "full_duplex", "loss", "expected_start_s"),
     [
         (1.04, False, 0, 1.04),
-        (1.05, False, 0, 1 + LONG_FRAME_S),
-        (2, False, 0, 1 + LONG_FRAME_S),
+        (1.05, False, 0, 1 + LONG_FRAME_S + LATENCY_MEAN_S),
+        (2, False, 0, 1 + LONG_FRAME_S + LATENCY_MEAN_S),
         (2, False, 1, 1 + LONG_FRAME_S),
         (2, True, 0, 2),
     ],

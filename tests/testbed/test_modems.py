@@ -153,7 +153,7 @@ def test_rnode_sends_its_whole_queue_back_to_back():
 @pytest.mark.parametrize("modem", ["plain", "meshcore", "rnode", "sx126x"])
 def test_message_is_proven_through_a_relay(modem):
     simulation = create_simulation(relay_count=1, modem=modem)
-    assert simulation.scenario.radio.latency_s == (0.001 if modem == "sx126x" else 0.015)
+    assert simulation.scenario.radio.latency_s == 0.015
     message = simulation.handhelds[0].send_text(simulation.coordinators[0].address, "Segment 3 clear")
     simulation.advance_time(300)
     assert simulation.handhelds[0].get_status(message).name == "DELIVERED"

@@ -14,8 +14,8 @@ _RNODE_SLOT_S_MIN, _RNODE_SLOT_S_MAX = 0.024, 0.1
 _RNODE_PREAMBLE_SYMBOL_COUNT_MIN = 18
 _RNODE_PREAMBLE_S_MIN = 0.024  # An allowance for the longer preamble of fast settings.
 _RNODE_LOW_DATA_RATE_SYMBOL_S = 0.017  # The firmware truncates to milliseconds, and then requires over 16.
-# Allowances for a Linux host, which `ridgemesh modem-check` tests. The chip itself needs well under 1 ms.
-_SX126X_LATENCY_S, _SX126X_JITTER_S, _SX126X_RETUNE_S = 0.001, 0.01, 0.01
+# An allowance for a Linux host, which `ridgemesh modem-check` tests. The chip itself needs well under 1 ms.
+_SX126X_RETUNE_S = 0.01
 _SX126X_DETECTION_SYMBOL_COUNT = 5  # Assumed: the part of a preamble that the chip needs to report it.
 
 
@@ -56,8 +56,6 @@ def _describe_rnode(lora: LoraSettings, configured: RadioParameters) -> RadioPar
 def _describe_sx126x(lora: LoraSettings, configured: RadioParameters) -> RadioParameters:
     return replace(
         _describe_packets(lora, get_sx126x_preamble_symbol_count(lora), LORA_PACKET_BYTES_MAX, configured),
-        latency_s=_SX126X_LATENCY_S,
-        jitter_s=_SX126X_JITTER_S,
         sense_delay_s=_SX126X_DETECTION_SYMBOL_COUNT * lora.symbol_s,
         retune_s=_SX126X_RETUNE_S,
     )
