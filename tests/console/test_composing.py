@@ -57,7 +57,7 @@ def test_drafts_and_their_options_survive_a_closed_page(start_node, open_console
             round(message["expires_at_s"] - message["created_at_s"], -1),
         )
         for message in client.list_outbox()
-    ] == [("Turn back", True, 600), ("Routine", False, 3600)]
+    ] == [("Turn back", True, 600), ("Routine", False, 172_800)]
 
 
 def test_retry_after_a_reload_is_one_message_and_a_retyped_text_is_another(start_node, open_console, device):

@@ -91,7 +91,7 @@ def test_restore_after_a_start_on_an_empty_disk_keeps_both_sets_and_their_lifeti
         peer.send_message(node, text)
         network.advance_time(30)
         node.has_route = False
-        node.send_message(peer, text, idempotency_key="1")
+        node.send_message(peer, text, idempotency_key="1", expiry_s=3600)
         if text == "Old":
             back_up_endpoint(node)
     restore_endpoint(node)
@@ -190,7 +190,7 @@ def test_backup_that_is_newer_than_the_node_keeps_its_lifetimes_and_contacts(net
     peer.send_message(node, "Return")
     network.advance_time(30)
     node.has_route = False
-    message, expected = node.send_message(peer, "Broken leg"), list_last_receptions(node.store)
+    message, expected = node.send_message(peer, "Broken leg", expiry_s=3600), list_last_receptions(node.store)
     back_up_endpoint(node)
     node.database.executescript("DELETE FROM outbox; DELETE FROM inbox WHERE row_id = 2")
     LAYOUT.database.write_bytes(old_data if has_old_disk else node.database.serialize())

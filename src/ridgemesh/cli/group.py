@@ -5,7 +5,7 @@ from pathlib import Path
 import click
 
 from ridgemesh.cli.listing import fetch_newest_records
-from ridgemesh.cli.node_options import all_option, expiry_option, json_option, limit_option, node_option
+from ridgemesh.cli.node_options import all_option, json_option, limit_option, node_option
 from ridgemesh.cli.number_range import NumberRange
 from ridgemesh.cli.output import (
     escape_text,
@@ -22,6 +22,7 @@ from ridgemesh.daemon.client import NodeClient
 from ridgemesh.daemon.field_schema import ReceivedGroupRecord
 from ridgemesh.daemon.incident_schema import GroupRecord, GroupRequest, GroupSummaryRecord
 from ridgemesh.daemon.schema import AnswerFields
+from ridgemesh.messaging.model import CALLOUT_EXPIRY_S, DEFAULT_EXPIRY_S
 from ridgemesh.node.names import match_team
 
 
@@ -72,7 +73,14 @@ def command() -> None:
 @click.option("--team", "teams", multiple=True, metavar="NAME", help="Send to this team. Repeatable.")
 @click.option("--everyone", "is_to_everyone", is_flag=True, help="Send to every handheld and coordinator.")
 @click.option("--callout", "is_callout", is_flag=True, help="Keep it on each console until it is read.")
-@expiry_option
+@click.option(
+    "--expiry",
+    "expiry_s",
+    type=float,
+    metavar="SECONDS",
+    help="Report a copy as failed if no proof arrives in this time. "
+    f"[default: {DEFAULT_EXPIRY_S}, or {CALLOUT_EXPIRY_S} for a call-out]",
+)
 @json_option
 def send_group_message(
     words: tuple[str, ...],
@@ -80,15 +88,15 @@ def send_group_message(
     teams: tuple[str, ...],
     is_to_everyone: bool,
     is_callout: bool,
-    expiry_s: float,
+    expiry_s: float | None,
     as_json: bool,
 ) -> None:
     """Send one text to teams or to everyone. Each team gets a group message of its own."""
     if bool(teams) == is_to_everyone:
         raise InputError("give either --team or --everyone")
-    request = GroupRequest(
-        text=" ".join(words), is_to_everyone=is_to_everyone, is_callout=is_callout, expiry_s=expiry_s
-    )
+    request = GroupRequest(text=" ".join(words), is_to_everyone=is_to_everyone, is_callout=is_callout)
+    if expiry_s is not None:
+        request["expiry_s"] = expiry_s
     client = NodeClient(directory)
     if len(teams) <= 1:
         if teams:

@@ -9,6 +9,7 @@ from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES
 from ridgemesh.incident.assignments import list_other_assigned_members
 from ridgemesh.messaging.messenger import Messenger
 from ridgemesh.messaging.model import (
+    CALLOUT_EXPIRY_S,
     DEFAULT_EXPIRY_S,
     MessageStatus,
     Notice,
@@ -48,12 +49,14 @@ class GroupService:
         now_s: float,
         *,
         is_callout: bool = False,
-        expiry_s: float = DEFAULT_EXPIRY_S,
+        expiry_s: float | None = None,
         idempotency_key: str | None = None,
     ) -> GroupMessage:
         """Save `text` for each other handheld and coordinator of `team`, or of the roster if it is None."""
         if not text.strip():
             raise InputError("text of a group message is blank")
+        if expiry_s is None:
+            expiry_s = CALLOUT_EXPIRY_S if is_callout else DEFAULT_EXPIRY_S
         context = self._messenger.context
         members = [
             member

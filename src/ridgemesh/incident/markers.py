@@ -15,6 +15,7 @@ from ridgemesh.messaging.delivery.field_records import encode_marker
 from ridgemesh.messaging.messenger import Messenger
 from ridgemesh.messaging.model import (
     COMMAND_RECIPIENT,
+    DEFAULT_EXPIRY_S,
     InboxMessage,
     Marker,
     Notice,
@@ -30,7 +31,7 @@ from ridgemesh.messaging.store.messages import MessageStore
 from ridgemesh.messaging.store.notices import list_received_copies, list_sent_copies
 
 MARKER_LIFETIME_S = 72 * 3600  # On maps and in live feeds.
-REMOVAL_EXPIRY_S = 12 * 3600
+REMOVAL_EXPIRY_S = DEFAULT_EXPIRY_S
 
 _NOTE_LENGTH_MAX = 30  # Of the note in a removal, which names its marker.
 

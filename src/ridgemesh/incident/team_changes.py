@@ -20,7 +20,7 @@ from ridgemesh.incident.assignments import (
 from ridgemesh.incident.team_snapshot import OUTDATED, TeamSnapshot
 from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.messenger import Messenger
-from ridgemesh.messaging.model import COMMAND_RECIPIENT, MessageStatus, Notice, NoticeKind
+from ridgemesh.messaging.model import COMMAND_RECIPIENT, DEFAULT_EXPIRY_S, MessageStatus, Notice, NoticeKind
 from ridgemesh.messaging.store.conversations import get_steady_time_s
 from ridgemesh.messaging.store.notices import list_received_copies, list_sent_copies
 from ridgemesh.messaging.store.versioned import merge_record, read_record
@@ -30,7 +30,7 @@ from ridgemesh.messaging.versioned.team_notices import create_team_notice
 
 TEAM_SIZE_MAX = 50
 ASSIGNMENT_BYTES_MAX = 1000
-TEAM_EXPIRY_S = 12 * 3600
+TEAM_EXPIRY_S = DEFAULT_EXPIRY_S
 
 
 class _Change:

@@ -13,7 +13,8 @@ from ridgemesh.crypto.stored_proof import ProofScheme, StoredProof
 TEXT_BYTES_MAX = 4096
 PAYLOAD_TYPE_MAX = 2**31 - 1
 EXPIRY_S_MAX = 366 * 86_400
-DEFAULT_EXPIRY_S = 3600
+DEFAULT_EXPIRY_S = 2 * 86_400  # A day out of range, and as long again for the backlog and the way back.
+CALLOUT_EXPIRY_S = 3600  # The default of a call-out, which asks who can come now.
 ALTITUDE_M_MAX = 1_000_000
 ACCURACY_M_MAX = 1_000_000
 FIX_AGE_S_MAX = 2**24 - 1  # It also stands for an unknown age.

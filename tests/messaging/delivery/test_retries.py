@@ -22,7 +22,7 @@ from ridgemesh.messaging.store.inbox_order import PROMPT_AGE_S_MAX
 
 def test_retries_are_identical_and_their_interval_is_capped(network, sender, recipient):
     network.drop_packets(lambda packet: True)
-    sender.send_message(recipient, "radio check")
+    sender.send_message(recipient, "radio check", expiry_s=3600)
     network.advance_time(3600)
 
     intervals_s = [second[0] - first[0] for first, second in pairwise(network.transmissions)]

@@ -9,8 +9,9 @@ const EXPIRY_OPTIONS_S = {
   "1 hour": 3600,
   "6 hours": 21_600,
   "24 hours": 86_400,
+  "2 days": 172_800,
 };
-const EXPIRY_DEFAULT_S = 3600;
+const EXPIRY_DEFAULT_S = 172_800;
 
 function submitOnEnter(event) {
   // A touch keyboard has no other way to start a new line.
