@@ -31,12 +31,16 @@ def _list_details(record: dict[str, Any]) -> list[str]:
 
 
 def _format_cell(cell: dict[str, Any]) -> str:
-    if cell["frequency"] is None:
-        return "contention"
-    utilization = (
-        "" if cell["utilization"] is None else f", {cell['utilization']:.0%} busy at the planned peak"
-    )
-    return f"cell on frequency {cell['frequency']}{utilization}"
+    if cell["mode"] == "cell":
+        parts = [f"cell on frequency {cell['frequency']}", f"{cell['utilization']:.0%} busy"]
+    else:
+        parts = [
+            "contention",
+            *[f"frequency {cell['frequency']} on standby"] * (cell["frequency"] is not None),
+        ]
+    if cell["planned_utilization"] is not None:
+        parts.append(f"{cell['planned_utilization']:.0%} at the planned peak")
+    return ", ".join(parts)
 
 
 def _format_router(record: dict[str, Any]) -> str:

@@ -58,12 +58,15 @@ class RouterNode(RadioNode):
         return status
 
     def _get_router_timer(self) -> float:
-        return min(super().get_timer(), self._broadcaster.timer_s, self._observation_due_s)
+        survey_due_s = self._reporter.timer_s if self._reporter else math.inf
+        return min(super().get_timer(), self._broadcaster.timer_s, self._observation_due_s, survey_due_s)
 
     def _handle_router_timer(self, now_s: float) -> None:
         if now_s >= self._observation_due_s:
             self._observation_due_s = now_s + OBSERVATION_INTERVAL_S
             self._observe_neighbors(now_s)
+        if self._reporter and self._reporter.is_early_report_due(self.radio, now_s):
+            self._send_survey(self._reporter, now_s)
         self._broadcaster.handle_timer(now_s)
         super().handle_timer(now_s)
 

@@ -129,11 +129,15 @@ class RadioNetwork:
             if 0 < entry.source <= len(roster) and roster.get_role(entry.source) is None
         )
 
-    def install_plan(self, plan: RelayPlan, now_s: float) -> None:
-        """Have this relay follow `plan` from its `effective_s` on. Until then, it keeps its access mode."""
+    @property
+    def cell_access(self) -> RelayCellAccess:
         if not isinstance(self._access, RelayCellAccess):
             raise InputError(f"only a relay that can use cells takes a plan, but {self._context.parameters=}")
-        self._access.install_plan(plan, now_s)
+        return self._access
+
+    def install_plan(self, plan: RelayPlan, now_s: float) -> None:
+        """Have this relay follow `plan` from its `effective_s` on. Until then, it keeps its access mode."""
+        self.cell_access.install_plan(plan, now_s)
 
     @property
     def plan(self) -> RelayPlan | None:

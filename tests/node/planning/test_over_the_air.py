@@ -5,7 +5,7 @@ from support.simulation import call_node, create_chain, create_simulation
 
 from ridgemesh.cli.network import _format_router
 from ridgemesh.messaging.model import MessageStatus
-from ridgemesh.node.planning import supervisor
+from ridgemesh.node.planning import demand
 from ridgemesh.node.planning.messages import PlanOrder, encode_order
 from ridgemesh.radio.access.cells.plan import Appointment, RelayPlan
 
@@ -43,8 +43,8 @@ def exchange_texts(district, round_count, interval_s):
 @pytest.fixture
 def busy_district(monkeypatch):
     """A district in cells. A lower threshold spares the test thousands of messages."""
-    monkeypatch.setattr(supervisor, "START_LOAD_PER_HOUR", 200)
-    monkeypatch.setattr(supervisor, "START_MEAN_LOAD_PER_HOUR", 100)
+    monkeypatch.setattr(demand, "START_LOAD_PER_HOUR", 200)
+    monkeypatch.setattr(demand, "START_MEAN_LOAD_PER_HOUR", 100)
     district = create_district()
     exchange_texts(district, 14, 30)
     assert list_modes(district) == ["cell"] * 4
@@ -65,7 +65,8 @@ def test_load_starts_cells_from_reported_links(busy_district):
     assert planner.get_node_status()["cell_plan"]["unconfirmed"] == []
     records = {record["call_sign"]: record for record in call_node(planner, planner.node.list_health_records)}
     assert len({record["cell"]["frequency"] for record in records.values()}) == 4
-    assert f"cell on frequency {relay0.frequency}, {relay0.utilization:.0%} busy" in _format_router(
+    utilization = records["relay0"]["cell"]["utilization"]
+    assert f"cell on frequency {relay0.frequency}, {utilization:.0%} busy" in _format_router(
         records["relay0"]
     )
     exchange_texts(busy_district, 2, 30)
@@ -95,7 +96,7 @@ def test_restarted_relay_gets_its_share_again(busy_district):
 
 @pytest.mark.slow
 def test_idle_district_returns_to_contention(busy_district):
-    busy_district.advance_time(supervisor.IDLE_TIMEOUT_S + 500)
+    busy_district.advance_time(demand.IDLE_TIMEOUT_S + 500)
     assert list_modes(busy_district) == ["contention"] * 4
     exchange_texts(busy_district, 1, 0)
     busy_district.assert_promises_kept()

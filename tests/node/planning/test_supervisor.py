@@ -8,17 +8,21 @@ import pytest
 from support.simulation import create_chain, create_scenario_document
 
 from ridgemesh.core.errors import MalformedPacketError
+from ridgemesh.core.ports import RadioParameters
+from ridgemesh.node.planning.demand import IDLE_TIMEOUT_S
 from ridgemesh.node.planning.messages import (
     NO_CELL,
     REPORT_REQUEST,
     CellCount,
     LinkReport,
     TreeReport,
+    compute_timing_digest,
     encode_link_report,
+    encode_timing,
     encode_tree_report,
     parse_order,
 )
-from ridgemesh.node.planning.supervisor import IDLE_TIMEOUT_S, START_NOTICE_S, PlanSupervisor
+from ridgemesh.node.planning.supervisor import PlanSupervisor
 from ridgemesh.testbed.scenario.district import create_district
 from ridgemesh.testbed.scenario.model import parse_scenario
 
@@ -43,6 +47,8 @@ class ReportingDistrict:
         self.load_per_hour, self.now_s, self.timebase_id = load_per_hour, 0, b"base"
         self.frequency_counts = dict.fromkeys(self.levels_db, 8)
         self.handheld_counts = dict.fromkeys(self.levels_db, 15)
+        self.timings = dict.fromkeys(self.levels_db, encode_timing(RadioParameters()))
+        self.has_started, self.message_count = False, 0
         self.adopters = {}  # Of the relays that have left their planned parents, until their next share.
         self.shares, self.orders, self.deaf, self.planners = {}, [], set(), {}
         for address in sorted(self.addresses[f"coordinator{index}"] for index in range(2)):
@@ -61,8 +67,13 @@ class ReportingDistrict:
             relay, order = int.from_bytes(message[:2]), message[2:]
             self.orders.append((sender, relay, order))
             if relay not in self.deaf:
-                if order != REPORT_REQUEST:
+                if len(order) == len(REPORT_REQUEST):
+                    self.has_started |= order != REPORT_REQUEST
+                    for other in self.shares.keys() - self.deaf if order != REPORT_REQUEST else ():
+                        self.send_report(other)
+                else:
                     self.shares[relay] = parse_order(order).share
+                    self.has_started &= not self.shares[relay].is_withdrawal
                     self.adopters.pop(relay, None)
                 self.send_report(relay)
 
@@ -70,7 +81,12 @@ class ReportingDistrict:
         share, gateway = self.shares.get(relay), relay if relay in self.gateways else self.gateways[0]
         frequency = share.frequency if share and not share.is_withdrawal else NO_CELL
         links = LinkReport(
-            share.version if share else 0, self.frequency_counts[relay], frequency, self.levels_db[relay]
+            share.version if share else 0,
+            self.frequency_counts[relay],
+            frequency,
+            compute_timing_digest(self.timings[relay]),
+            share.utilization if self.has_started and frequency != NO_CELL else None,
+            self.levels_db[relay],
         )
         data = encode_link_report(links)
         if relay == gateway:
@@ -78,8 +94,9 @@ class ReportingDistrict:
             parents = {address: share.parent for address, share in self.shares.items()} | self.adopters
             cells = [CellCount(cell, parents.get(cell, 0), self.handheld_counts[cell]) for cell in tree]
             mesh_time_s = MESH_TIME_OFFSET_S + self.now_s
+            loads = self.load_per_hour, self.message_count
             data = encode_tree_report(
-                TreeReport(self.timebase_id, mesh_time_s, self.load_per_hour, cells, links)
+                TreeReport(self.timebase_id, mesh_time_s, *loads, self.timings[relay], cells, links)
             )
         for planner in self.planners.values():
             planner.receive_message(gateway, relay.to_bytes(2) + data, self.now_s)
@@ -105,19 +122,32 @@ class ReportingDistrict:
 def create_planned_district(**options):
     district = ReportingDistrict(**options)
     district.advance_time(400)
+    assert district.has_started
     assert district.shares.keys() == district.levels_db.keys() and len(district.list_versions()) == 1
     return district
 
 
-def test_light_load_gets_no_plan_and_a_rise_gets_one_within_a_minute():
+def test_light_load_gets_a_plan_on_standby_and_a_rise_starts_it_with_the_next_report():
     district = ReportingDistrict(load_per_hour=300)
     district.advance_time(1800)
-    assert (district.shares, district.get_status()["state"]) == ({}, "contention")
-    district.load_per_hour = 400
-    district.advance_time(40)
-    (effective_s,) = {share.effective_s for share in district.shares.values()}
-    assert 0 <= MESH_TIME_OFFSET_S + district.now_s + START_NOTICE_S - effective_s < 40
-    assert len(district.shares) == 4 and district.get_status()["unconfirmed"] == []
+    assert [share.is_standby for share in district.shares.values()] == [True] * 4
+    assert (district.has_started, district.get_status()["state"]) == (False, "contention")
+    shares, district.load_per_hour = dict(district.shares), 400
+    district.advance_time(2)
+    assert (district.has_started, district.get_status()["state"]) == (True, "cells")
+    assert district.shares == shares and district.get_status()["unconfirmed"] == []
+
+
+@pytest.mark.parametrize(("interval_s", "is_started"), [(1, True), (7, False)])
+def test_surge_starts_cells_before_the_mean_load_shows_it(interval_s, is_started):
+    district = ReportingDistrict(load_per_hour=100)
+    district.advance_time(602)
+    for _ in range(10):
+        district.message_count = 2
+        district.send_report(district.gateways[0])
+        district.message_count = 0
+        district.advance_time(interval_s)
+    assert district.has_started is is_started
 
 
 def test_only_the_lowest_coordinator_plans_and_a_steady_district_gets_no_further_order():
@@ -148,7 +178,7 @@ def test_relay_that_lost_its_share_gets_the_same_one():
     del district.shares[relay]
     district.send_report(relay)
     district.advance_time(10)
-    assert district.shares == shares
+    assert district.shares == shares | {relay: shares[relay]._replace(is_standby=False)}
 
 
 def test_unconfirmed_share_is_repeated_ever_more_slowly():
@@ -192,13 +222,25 @@ def test_relay_that_is_silent_at_a_light_load_blocks_the_plan_and_is_named():
     assert len(district.shares) == 4
 
 
-def test_relay_that_cannot_use_cells_withdraws_the_plan():
+@pytest.mark.parametrize("has_other_timing", [False, True])
+def test_relay_that_cannot_use_cells_withdraws_the_plan(has_other_timing):
     district = create_planned_district()
-    district.frequency_counts[district.relays[0]] = 1
+    if has_other_timing:
+        district.timings[district.relays[0]] = encode_timing(RadioParameters(latency_s=0.1))
+    else:
+        district.frequency_counts[district.relays[0]] = 1
     district.send_report(district.relays[0])
     district.advance_time(700)
     assert district.get_status()["state"] == "unsupported"
+    assert district.get_status()["unsupported"] == [district.roster.get_call_sign(district.relays[0])]
     assert all(share.is_withdrawal for share in district.shares.values())
+
+
+def test_plan_follows_the_bit_rate_of_the_gateways():
+    slow, fast = create_planned_district(), ReportingDistrict()
+    fast.timings = dict.fromkeys(fast.timings, encode_timing(RadioParameters(bitrate_bps=4000)))
+    fast.advance_time(400)
+    assert fast.shares[fast.gateways[0]].utilization < slow.shares[slow.gateways[0]].utilization - 0.1
 
 
 def test_plan_uses_only_the_frequencies_that_every_relay_has():
@@ -243,7 +285,7 @@ def test_plan_outlasts_a_short_pause_and_is_withdrawn_after_a_long_one():
     assert all(share.is_withdrawal for share in district.shares.values())
     district.load_per_hour = 1500
     district.advance_time(240)
-    assert not any(share.is_withdrawal for share in district.shares.values())
+    assert district.has_started and not any(share.is_withdrawal for share in district.shares.values())
 
 
 def test_new_timebase_gets_a_new_plan():
@@ -256,7 +298,13 @@ def test_new_timebase_gets_a_new_plan():
 def test_truncated_reports_are_refused_and_change_nothing():
     district = create_planned_district()
     status, gateway = district.get_status(), district.gateways[0]
-    for reporter, size_bytes in (gateway, 3), (gateway, 12), (gateway, 16), (district.relays[0], 5):
+    for reporter, size_bytes in (
+        (gateway, 3),
+        (gateway, 12),
+        (gateway, 16),
+        (gateway, 34),
+        (district.relays[0], 5),
+    ):
         with pytest.raises(MalformedPacketError):
             district.planners[district.first].receive_message(
                 gateway, reporter.to_bytes(2) + bytes(size_bytes), 400
@@ -288,7 +336,7 @@ def test_relay_that_returns_from_a_long_outage_needs_no_revision():
     district.relays.append(relay)
     district.send_report(relay)
     district.advance_time(60)
-    assert district.shares == shares
+    assert district.shares == shares | {relay: shares[relay]._replace(is_standby=False)}
 
 
 @pytest.mark.parametrize("has_restarted", [False, True])

@@ -3,18 +3,28 @@
 On the backbone, each has the short address of its reporter or its recipient as a prefix.
 """
 
+import math
 import struct
+import zlib
+from itertools import starmap
 from typing import NamedTuple
 
 from ridgemesh.core.errors import MalformedPacketError
+from ridgemesh.core.ports import RadioParameters
 from ridgemesh.radio.access.cells.plan import RelayPlan, encode_relay_plan, parse_relay_plan
 
-REPORT_REQUEST = b"\0"  # In place of an order.
+# In place of a share, an order can be one byte: the seconds until a root must open its cell, or 0.
+REPORT_REQUEST = b"\0"
 NO_CELL = 0xFF
 
-_LINK_REPORT = struct.Struct(">HBB")  # version, frequency count, frequency
+# version, frequency count, frequency, timing digest, utilization or `NO_CELL`
+_LINK_REPORT = struct.Struct(">HBBBB")
+_UTILIZATION_STEPS = 128
+_TIMING = struct.Struct(">4f")  # bit rate, preamble, latency, jitter
 _LINK = struct.Struct(">HB")
-_TREE_REPORT = struct.Struct(">4sIHB")  # timebase id, mesh time, load, cell count
+_TREE_REPORT = struct.Struct(
+    f">4sIHB{_TIMING.size}sB"
+)  # The first fields of `TreeReport`, and the cell count
 _CELL = struct.Struct(">HHH")
 _TIMEBASE_ID_BYTES = 4
 
@@ -23,6 +33,8 @@ class LinkReport(NamedTuple):
     version: int  # Of the share that the relay holds, or 0.
     frequency_count: int  # 1 if the relay cannot use cells.
     frequency: int  # In that share, or `NO_CELL`.
+    timing_digest: int  # Of `encode_timing`. Slots require the same timing at both ends.
+    utilization: float | None  # As measured, or None while the relay is not in its cell.
     levels_db: dict[int, int]  # By the sending relay.
 
 
@@ -38,6 +50,8 @@ class TreeReport(NamedTuple):
     timebase_id: bytes
     mesh_time_s: int
     load_per_hour: int
+    message_count: int  # Since the previous report, up to 255.
+    timing: bytes
     cells: list[CellCount]
     links: LinkReport
 
@@ -47,33 +61,55 @@ class PlanOrder(NamedTuple):
     share: RelayPlan
 
 
+def encode_timing(parameters: RadioParameters) -> bytes:
+    return _TIMING.pack(
+        parameters.bitrate_bps, parameters.preamble_s, parameters.latency_s, parameters.jitter_s
+    )
+
+
+def parse_timing(data: bytes) -> RadioParameters:
+    bitrate_bps, preamble_s, latency_s, jitter_s = values = _TIMING.unpack(data)
+    if not (bitrate_bps >= 1 and all(0 <= value < math.inf for value in values)):
+        raise MalformedPacketError(f"a modem cannot have the timing {values}")
+    return RadioParameters(bitrate_bps, preamble_s=preamble_s, latency_s=latency_s, jitter_s=jitter_s)
+
+
+def compute_timing_digest(timing: bytes) -> int:
+    return zlib.crc32(timing) & 0xFF
+
+
 def encode_link_report(report: LinkReport) -> bytes:
-    return _LINK_REPORT.pack(*report[:3]) + b"".join(_LINK.pack(*link) for link in report.levels_db.items())
+    utilization = report.utilization
+    code = NO_CELL if utilization is None else min(round(utilization * _UTILIZATION_STEPS), NO_CELL - 1)
+    return _LINK_REPORT.pack(*report[:4], code) + b"".join(starmap(_LINK.pack, report.levels_db.items()))
 
 
 def parse_link_report(data: bytes) -> LinkReport:
     try:
-        version, frequency_count, frequency = _LINK_REPORT.unpack_from(data)
-        return LinkReport(
-            version, frequency_count, frequency, dict(_LINK.iter_unpack(data[_LINK_REPORT.size :]))
-        )
+        version, frequency_count, frequency, timing_digest, code = _LINK_REPORT.unpack_from(data)
+        levels_db = dict(_LINK.iter_unpack(data[_LINK_REPORT.size :]))
     except struct.error as error:
         raise MalformedPacketError(f"a link report cannot have {len(data)} bytes") from error
+    utilization = None if code == NO_CELL else code / _UTILIZATION_STEPS
+    return LinkReport(version, frequency_count, frequency, timing_digest, utilization, levels_db)
 
 
 def encode_tree_report(report: TreeReport) -> bytes:
-    cells = b"".join(_CELL.pack(*cell) for cell in report.cells)
-    return _TREE_REPORT.pack(*report[:3], len(report.cells)) + cells + encode_link_report(report.links)
+    cells = b"".join(starmap(_CELL.pack, report.cells))
+    return _TREE_REPORT.pack(*report[:5], len(report.cells)) + cells + encode_link_report(report.links)
 
 
 def parse_tree_report(data: bytes) -> TreeReport:
     try:
-        timebase_id, mesh_time_s, load_per_hour, cell_count = _TREE_REPORT.unpack_from(data)
+        timebase_id, mesh_time_s, load, message_count, timing, cell_count = _TREE_REPORT.unpack_from(data)
         end = _TREE_REPORT.size + cell_count * _CELL.size
         cells = list(map(CellCount._make, _CELL.iter_unpack(data[_TREE_REPORT.size : end])))
     except struct.error as error:
         raise MalformedPacketError(f"a tree report cannot have {len(data)} bytes") from error
-    return TreeReport(timebase_id, mesh_time_s, load_per_hour, cells, parse_link_report(data[end:]))
+    parse_timing(timing)
+    return TreeReport(
+        timebase_id, mesh_time_s, load, message_count, timing, cells, parse_link_report(data[end:])
+    )
 
 
 def encode_order(order: PlanOrder) -> bytes:

@@ -10,13 +10,15 @@ from ridgemesh.crypto.roster import Role
 from ridgemesh.node.context import NodeContext
 from ridgemesh.node.planning.messages import (
     NO_CELL,
+    REPORT_REQUEST,
     CellCount,
     LinkReport,
     PlanOrder,
     TreeReport,
+    compute_timing_digest,
+    encode_timing,
     parse_order,
 )
-from ridgemesh.radio.access.cells.switch import AccessMode, supports_cells
 from ridgemesh.radio.network import RadioNetwork
 from ridgemesh.radio.tables import AddressTable
 
@@ -27,7 +29,9 @@ _CELL_COUNT_MAX = 48  # With the links, they fit one backbone packet.
 _PLAIN_LEVEL_DB = 10  # Without signal reports.
 _REPORT_DELAY_S = 60.0, 180.0  # In contention. After a boot, most neighbors have been heard by then.
 _REPORT_INTERVAL_MIN_S, _REPORT_INTERVAL_MAX_S, _REPORT_INTERVAL_GROWTH = 200.0, 3600.0, 3
+_CELL_REPORT_INTERVAL_MAX_S = 600.0  # They state the utilization.
 _LOAD_MEMORY_S = 120.0
+_EARLY_REPORT_MESSAGE_COUNT = 2  # While its cell can start, a root reports after so many messages.
 
 
 class _Level(NamedTuple):
@@ -41,13 +45,12 @@ class PlanReporter:
     In cells, a relay no longer hears the neighbors on other frequencies, so their levels never expire here.
     """
 
-    __slots__ = "_context", "_due_s", "_interval_s", "_levels", "_load", "_load_updated_s", "_path_hash"
-
     def __init__(self, context: NodeContext, arena: Arena, now_s: float) -> None:
         self._context = context
         self._levels = AddressTable(arena, "survey_levels", _LINK_COUNT_MAX, "B", _Level)
         self._due_s, self._interval_s = now_s + context.random.uniform(*_REPORT_DELAY_S), 0.0
-        self._path_hash = 0
+        self._path_hash = self._message_count = 0
+        self.timer_s = math.inf  # For `is_early_report_due`.
         self._load, self._load_updated_s = 0.0, now_s
 
     def observe_radio(self, radio: RadioNetwork, now_s: float) -> bool:
@@ -61,11 +64,8 @@ class PlanReporter:
             self._levels.put_record(_Level(address, levels_db[address]))
         if not radio.has_uplink:
             return False
-        status = radio.get_status(now_s)
-        path_hash, is_in_cell = (
-            hash(tuple(status["path"])),
-            status.get("cell", {}).get("mode") == AccessMode.CELL.value,
-        )
+        is_in_cell = radio.cell_access.is_in_cell
+        path_hash = hash((*radio.get_status(now_s)["path"], is_in_cell))
         if path_hash != self._path_hash:
             self._path_hash, self._interval_s = path_hash, 0
             if is_in_cell or not radio.parent:  # It may need another share, and a root's reports are free.
@@ -75,21 +75,33 @@ class PlanReporter:
         if now_s < self._due_s:
             return False
         interval_s = max(_REPORT_INTERVAL_GROWTH * self._interval_s, _REPORT_INTERVAL_MIN_S)
-        self._interval_s = min(interval_s, _REPORT_INTERVAL_MAX_S) if radio.parent else TREE_REPORT_INTERVAL_S
+        interval_max_s = _CELL_REPORT_INTERVAL_MAX_S if is_in_cell else _REPORT_INTERVAL_MAX_S
+        self._interval_s = min(interval_s, interval_max_s) if radio.parent else TREE_REPORT_INTERVAL_S
         self._due_s = now_s + self._interval_s - 1
         return True
 
+    def is_early_report_due(self, radio: RadioNetwork, now_s: float) -> bool:
+        if now_s < self.timer_s:
+            return False
+        self.timer_s = math.inf
+        return not radio.parent and radio.cell_access.awaits_start
+
     def record_messages(self, message_count: int, now_s: float) -> None:
         """Count messages that cross this gateway's boundary."""
+        if self._message_count < _EARLY_REPORT_MESSAGE_COUNT <= self._message_count + message_count:
+            self.timer_s = now_s
+        self._message_count += message_count
         self._load *= math.exp((self._load_updated_s - now_s) / _LOAD_MEMORY_S)
         self._load, self._load_updated_s = self._load + message_count * 3600 / _LOAD_MEMORY_S, now_s
 
     def create_link_report(self, radio: RadioNetwork) -> LinkReport:
-        parameters, share = self._context.radio_parameters, radio.plan
+        parameters, share, access = self._context.radio_parameters, radio.plan, radio.cell_access
         return LinkReport(
             version=share.version if share else 0,
-            frequency_count=parameters.frequency_count if supports_cells(parameters) else 1,
+            frequency_count=1 if access.is_modem_slow else parameters.frequency_count,
             frequency=share.frequency if share and not share.is_withdrawal else NO_CELL,
+            timing_digest=compute_timing_digest(encode_timing(parameters)),
+            utilization=access.utilization if access.is_in_cell else None,
             levels_db=dict(self._levels),
         )
 
@@ -104,26 +116,31 @@ class PlanReporter:
             if (route := radio.list_route(relay))
         ]
         self.record_messages(0, now_s)
+        message_count, self._message_count = self._message_count, 0
         return TreeReport(
             clock.timebase_id,
             round(clock.get_mesh_time_s(now_s)),
             min(round(self._load), 0xFFFF),
+            min(message_count, 0xFF),
+            encode_timing(self._context.radio_parameters),
             cells[:_CELL_COUNT_MAX],
             self.create_link_report(radio),
         )
 
     def receive_order(self, data: bytes, radio: RadioNetwork, now_s: float) -> None:
         """Apply an order, unless it is outdated or unusable. The caller answers with a report in any case."""
+        if len(data) == len(REPORT_REQUEST) and data != REPORT_REQUEST:
+            radio.cell_access.schedule_start(data[0], now_s)
         try:
             order = parse_order(data)
-        except MalformedPacketError:  # It may be `REPORT_REQUEST`.
+        except MalformedPacketError:
             return
         if self._is_applicable(order, radio):
             radio.install_plan(order.share, now_s)
 
     def _is_applicable(self, order: PlanOrder, radio: RadioNetwork) -> bool:
         parameters, share, held = self._context.radio_parameters, order.share, radio.plan
-        if order.timebase_id != radio.clock.timebase_id or not supports_cells(parameters):
+        if order.timebase_id != radio.clock.timebase_id:
             return False
         assert self._context.membership is not None
         recipient = share.appointment.child if share.appointment else share.root

@@ -8,11 +8,19 @@ from collections.abc import Callable
 from random import Random
 from typing import Any
 
-from ridgemesh.core.ports import FREQUENCY_COUNT_MAX, RadioParameters
+from ridgemesh.core.ports import FREQUENCY_COUNT_MAX
 from ridgemesh.crypto.roster import Role, Roster
 from ridgemesh.node.health.replicator import list_collectors
 from ridgemesh.node.health.report import ADDRESS
-from ridgemesh.node.planning.messages import NO_CELL, REPORT_REQUEST, PlanOrder, encode_order
+from ridgemesh.node.planning.demand import DemandMonitor
+from ridgemesh.node.planning.messages import (
+    NO_CELL,
+    REPORT_REQUEST,
+    PlanOrder,
+    compute_timing_digest,
+    encode_order,
+    parse_timing,
+)
 from ridgemesh.node.planning.reporter import TREE_REPORT_INTERVAL_S
 from ridgemesh.node.planning.table import SurveyTable
 from ridgemesh.radio.access.cells.plan import RelayPlan
@@ -20,11 +28,8 @@ from ridgemesh.radio.access.cells.switch import FREQUENCY_COUNT_MIN
 from ridgemesh.radio.planning.costs import create_planner_settings
 from ridgemesh.radio.planning.planner import CellPlan, create_plan
 
-# Of one tree, and the mean of all. Below these, contention keeps up, and has a third of the latency.
-START_LOAD_PER_HOUR, START_MEAN_LOAD_PER_HOUR = 700, 200
-# To deliver the shares, and for the relays to tell their handhelds. Contention delivers more slowly.
-START_NOTICE_S, REVISION_NOTICE_S = 180, 120
-IDLE_TIMEOUT_S = 1200.0  # At under half of the starting loads. The plan is then withdrawn.
+# For the relays to tell their handhelds, and for a revision also to deliver the shares.
+START_NOTICE_S, REVISION_NOTICE_S = 25, 120
 INTERFERENCE_MAX = 0.4  # Of `CellPlan`. Above it, cells carry less than contention.
 
 _TICK_S = 5.0
@@ -36,7 +41,8 @@ _REQUEST_DELAY_S = 240.0  # A relay that has just started reports by itself.
 _SILENT_INTERVAL_S = 45.0  # That of the fifth request.
 _SURVEY_TIMEOUT_S, _UNREPORTED_SHARE_MAX = 150.0, 0.25
 _SETTLING_S = 60.0  # After a plan takes effect, the routes follow it.
-_REVIEW_INTERVAL_S = 600.0
+_DELIVERY_TIMEOUT_S, _UNCONFIRMED_SHARE_MAX = 100.0, 0.1  # Of a first plan that is needed at once.
+_REVIEW_INTERVAL_MIN_S, _REVIEW_INTERVAL_MAX_S = 150.0, 600.0  # It doubles, as the survey becomes complete.
 _DESIGN_RATE_PER_HOUR = 20  # Of a handheld. A plan for this peak also serves any lower load.
 # Beyond these, the appointments no longer fit the visits.
 _UTILIZATION_RISE_MAX, _PERIOD_RATIO_MAX = 0.15, 1.3
@@ -61,8 +67,10 @@ class PlanSupervisor:
         self._timebase_id = b""
         # The timebase, and each relay with whether it was a root, and displaced.
         self._reviewed_inputs: tuple[bytes, set[tuple[int, bool, bool]]] | None = None
-        self._standby_end_s = self._heartbeat_due_s = self._busy_s = self._idle_s = -math.inf
-        self._settled_s = self._review_due_s = -math.inf
+        self._demand = DemandMonitor(0)
+        self._standby_end_s = self._heartbeat_due_s = self._settled_s = self._review_due_s = -math.inf
+        self._planned_s = self._start_s = -math.inf  # Of the first shares, and of the last order to start.
+        self._review_interval_s = _REVIEW_INTERVAL_MIN_S
         self._retries: dict[int, tuple[float, float]] = {}  # The next attempt and the interval, by relay.
         self._silent_relays: set[int] = set()  # They have ignored requests while the load was low.
 
@@ -72,7 +80,9 @@ class PlanSupervisor:
             self._table.receive_message(sender, message, now_s)
             if self.timer_s == math.inf:  # Hear all gateways, and any planner, first.
                 self._standby_end_s = now_s + 1.5 * _HEARTBEAT_INTERVAL_S
-                self.timer_s = self._busy_s = self._idle_s = now_s
+                self.timer_s, self._demand = now_s, DemandMonitor(now_s)
+            elif self.state == "contention":
+                self.timer_s = now_s
         elif sender < self._own_address:
             self._standby_end_s = now_s + _HEARTBEAT_TIMEOUT_S
 
@@ -80,68 +90,73 @@ class PlanSupervisor:
         if now_s < self.timer_s:
             return
         self.timer_s = now_s + _TICK_S
-        clock, loads = self._table.read_clock(now_s), self._table.list_loads_per_hour(now_s)
+        clock = self._table.read_clock(now_s)
         if clock is None:
             self.state, self.timer_s = "inactive", math.inf
             return
-        total_limit = max(START_MEAN_LOAD_PER_HOUR * len(loads), START_LOAD_PER_HOUR)
-        load_share = max(max(loads) / START_LOAD_PER_HOUR, sum(loads) / total_limit)
-        if load_share >= 0.5:
-            self._busy_s = now_s
+        has_cells = self._table.has_cells(now_s)
+        self._demand.observe_loads(self._table, has_cells, now_s)
         if now_s < self._standby_end_s:
             self.state, self.shares, self._settled_s, self._review_due_s = "standby", {}, now_s, now_s
             return
         self._send_heartbeats(now_s)
         gateways = self._table.list_gateways(now_s)
-        has_cells = self._table.has_cells(now_s)
-        is_needed = now_s < self._busy_s + IDLE_TIMEOUT_S if has_cells else load_share >= 1
-        if not is_needed:
-            self._idle_s = now_s
+        if self.state in ("contention", "cells"):
+            self._start_cells(gateways, has_cells, now_s)
         if now_s >= self._settled_s:
-            self._update_shares(gateways, clock, sum(loads) if is_needed else None, has_cells, now_s)
-        self._send_orders(gateways, is_needed, now_s)
+            self._update_shares(gateways, clock, has_cells, now_s)
+        self._send_orders(gateways, has_cells, now_s)
+
+    def _start_cells(self, gateways: dict[int, int], has_cells: bool, now_s: float) -> None:
+        """Order each root in contention to open its cell. The announcements then spread over the radio."""
+        links, shares = self._table.links, self.shares
+        present = [relay for relay in gateways if relay in shares and not shares[relay].is_withdrawal]
+        confirmed = [relay for relay in present if links[relay].version == shares[relay].version]
+        is_delivered = len(confirmed) >= (1 - _UNCONFIRMED_SHARE_MAX) * len(present)
+        if (
+            not self._demand.is_needed
+            or now_s < self._start_s + TREE_REPORT_INTERVAL_S
+            or not (has_cells or is_delivered or now_s >= self._planned_s + _DELIVERY_TIMEOUT_S)
+        ):
+            return
+        for relay in confirmed:
+            if relay == gateways[relay] == shares[relay].root and links[relay].utilization is None:
+                self._send_message(relay, ADDRESS.pack(relay) + START_NOTICE_S.to_bytes(), now_s)
+                self.state, self._start_s = "cells", now_s + START_NOTICE_S
+                if not has_cells:
+                    self._settled_s = self._start_s + 2 * _SETTLING_S
 
     def _update_shares(
-        self,
-        gateways: dict[int, int],
-        clock: tuple[bytes, float],
-        load_per_hour: int | None,
-        has_cells: bool,
-        now_s: float,
+        self, gateways: dict[int, int], clock: tuple[bytes, float], has_cells: bool, now_s: float
     ) -> None:
-        """`load_per_hour` is None if contention suffices."""
-        (timebase_id, mesh_time_s), notice_s = clock, REVISION_NOTICE_S if has_cells else START_NOTICE_S
+        """In contention, the shares are on standby, and replace the previous ones at once."""
+        (timebase_id, mesh_time_s), notice_s = clock, REVISION_NOTICE_S * has_cells
         effective_s = round(mesh_time_s) + notice_s
         template = RelayPlan(effective_s % 0xFFFF + 1, effective_s, frequency=0, period_s=0)
         displaced = self._table.find_displaced_relays(self.shares, now_s)
-        inputs = (
-            timebase_id,
-            {
-                (relay, relay == gateway, relay in displaced)
-                for relay, gateway in gateways.items()
-                if relay in self._table.links
-            },
-        )
-        if load_per_hour is None:
-            self.state, plan = "contention", None
+        reported = gateways.keys() & self._table.links
+        inputs = timebase_id, {(relay, relay == gateways[relay], relay in displaced) for relay in reported}
+        if has_cells and not self._demand.is_needed:
+            self.state, plan, self._review_due_s = "contention", None, now_s
         elif not has_cells and self._is_survey_incomplete(gateways, now_s):
             self.state, self._review_due_s = "surveying", now_s
             return
-        elif now_s >= self._review_due_s or inputs != self._reviewed_inputs or self.state == "contention":
-            self._reviewed_inputs, self._review_due_s = inputs, now_s + _REVIEW_INTERVAL_S
-            self.state, plan = self._create_plan(template, load_per_hour, now_s)
+        elif now_s >= self._review_due_s or inputs != self._reviewed_inputs:
+            self._reviewed_inputs, self._review_due_s = inputs, now_s + self._review_interval_s
+            self._review_interval_s = min(2 * self._review_interval_s, _REVIEW_INTERVAL_MAX_S)
+            refusal, plan = self._create_plan(template, now_s)
+            self.state = refusal or ("cells" if has_cells else "contention")
         else:
             return
         if plan:
             shares = plan.shares
-        else:
-            shares = {
-                relay: template._replace(root=relay)
-                for relay in gateways.keys() & self._table.links
-                if has_cells
-            }
+        else:  # A share on standby is withdrawn too, or a neighbor's announcement could start it.
+            holders = [relay for relay in reported if self._table.links[relay].frequency != NO_CELL]
+            shares = {relay: template._replace(root=relay) for relay in holders}
         if timebase_id != self._timebase_id or not shares:
             self.shares, self._timebase_id = {}, timebase_id
+        if all(share.is_withdrawal for share in self.shares.values()):
+            self._planned_s = now_s
         if revisions := _select_changed_trees(self.shares, shares, displaced):
             self.shares |= revisions
             self._settled_s = now_s + notice_s + _SETTLING_S
@@ -151,31 +166,39 @@ class PlanSupervisor:
         """Overload can silence a relay for good. One that is silent without it may be unable to retune."""
         unreported = gateways.keys() - self._table.links.keys()
         return bool(unreported) and (
-            now_s < self._idle_s + _SURVEY_TIMEOUT_S
+            now_s < self._demand.idle_s + _SURVEY_TIMEOUT_S
             or len(unreported) > _UNREPORTED_SHARE_MAX * len(gateways)
             or not unreported.isdisjoint(self._silent_relays)
         )
 
-    def _create_plan(
-        self, template: RelayPlan, load_per_hour: int, now_s: float
-    ) -> tuple[str, CellPlan | None]:
-        """Return the state, and the plan unless cells cannot work."""
+    def _list_unsupported_relays(self, now_s: float) -> list[int]:
+        """Return the relays whose modems cannot keep slots with those of the gateways."""
+        links, digest = self._table.links, compute_timing_digest(self._table.get_timing(now_s))
+        return [
+            relay
+            for relay in self._table.list_gateways(now_s)
+            if relay in links
+            and (links[relay].frequency_count < FREQUENCY_COUNT_MIN or links[relay].timing_digest != digest)
+        ]
+
+    def _create_plan(self, template: RelayPlan, now_s: float) -> tuple[str, CellPlan | None]:
+        """Return the plan, or the state that says why cells cannot work."""
+        if self._list_unsupported_relays(now_s):
+            return "unsupported", None
         survey, previous = self._table.create_survey(now_s), self._table.get_arrangement(self.shares)
         counts = [self._table.links[relay].frequency_count for relay in survey.relay_levels_db]
         frequency_count = min([FREQUENCY_COUNT_MAX, *counts])
-        if frequency_count < FREQUENCY_COUNT_MIN:
-            return "unsupported", None
         plan = create_plan(
             survey,
-            max(load_per_hour, _DESIGN_RATE_PER_HOUR * len(survey.handheld_levels_db)),
+            max(self._demand.load_per_hour, _DESIGN_RATE_PER_HOUR * len(survey.handheld_levels_db)),
             frequency_count,
-            create_planner_settings(RadioParameters(), frequency_count),
+            create_planner_settings(parse_timing(self._table.get_timing(now_s)), frequency_count),
             self._random,
             template.version,
             template.effective_s,
             previous if previous.frequencies else None,
         )
-        return ("cells", plan) if plan.interference <= INTERFERENCE_MAX else ("too_few_frequencies", None)
+        return ("", plan) if plan.interference <= INTERFERENCE_MAX else ("too_few_frequencies", None)
 
     def _send_heartbeats(self, now_s: float) -> None:
         if now_s >= self._heartbeat_due_s:
@@ -184,13 +207,15 @@ class PlanSupervisor:
                 if coordinator > self._own_address:
                     self._send_message(coordinator, _HEARTBEAT, now_s)
 
-    def _send_orders(self, gateways: dict[int, int], is_needed: bool, now_s: float) -> None:
+    def _send_orders(self, gateways: dict[int, int], has_cells: bool, now_s: float) -> None:
         """Repeat each relay's share, or the request for its report, until a report shows its effect."""
+        is_needed = self._demand.is_needed
         for relay, gateway in gateways.items():
             report, share = self._table.links.get(relay), self.shares.get(relay)
             if report is None:
                 order, delay_s = REPORT_REQUEST, _REQUEST_DELAY_S
             elif share and share.version != report.version:
+                share = share._replace(is_standby=not (has_cells or share.is_withdrawal))
                 order, delay_s = encode_order(PlanOrder(self._timebase_id, share)), 0
             else:
                 self._retries.pop(relay, None)
@@ -207,10 +232,12 @@ class PlanSupervisor:
 
     def get_status(self, now_s: float) -> dict[str, Any]:
         gateways, links = self._table.list_gateways(now_s), self._table.links
+        unsupported = self._list_unsupported_relays(now_s) if self._table.read_clock(now_s) else []
         return {
             "state": self.state,
             "load_per_hour": sum(self._table.list_loads_per_hour(now_s)),
             "unreported": [self._roster.get_call_sign(relay) for relay in gateways if relay not in links],
+            "unsupported": list(map(self._roster.get_call_sign, unsupported)),
             "unconfirmed": [
                 self._roster.get_call_sign(relay)
                 for relay, share in self.shares.items()
@@ -219,13 +246,17 @@ class PlanSupervisor:
         }
 
     def describe_cells(self, now_s: float) -> dict[str | None, dict[str, Any]]:
-        """Return each reachable relay's cell by call sign. Only the planner knows its `utilization`."""
+        """Return each reachable relay's cell by call sign. Only the planner knows the planned peak."""
         cells = {}
         for relay in self._table.list_gateways(now_s).keys() & self._table.links.keys():
-            frequency, share = self._table.links[relay].frequency, self.shares.get(relay)
+            report, share = self._table.links[relay], self.shares.get(relay)
             cells[self._roster.get_call_sign(relay)] = {
-                "frequency": None if frequency == NO_CELL else frequency,
-                "utilization": round(share.utilization, 2) if share and not share.is_withdrawal else None,
+                "mode": "contention" if report.utilization is None else "cell",
+                "frequency": None if report.frequency == NO_CELL else report.frequency,
+                "utilization": None if report.utilization is None else round(report.utilization, 2),
+                "planned_utilization": round(share.utilization, 2)
+                if share and not share.is_withdrawal
+                else None,
             }
         return cells
 

@@ -25,6 +25,7 @@ _ABSENCE_TIMEOUT_S = 3.5 * TREE_REPORT_INTERVAL_S
 _COUNT_RETENTION = 0.95  # At each report. After a restart, a gateway needs minutes to learn its handhelds.
 _RECOVERY_S = 600.0  # After a relay's return, its links may still be out of use for this long.
 _SUSPICION_S = 1800.0
+_SURGE_MEMORY_S = 15.0
 
 
 class _Sighting(NamedTuple):
@@ -43,6 +44,7 @@ class SurveyTable:
         self._sightings: dict[int, _Sighting] = {}  # By relay.
         self._returned_s: dict[int, float] = {}  # From a restart, an absence or an outage of the uplink.
         self._abandoned_s: dict[tuple[int, int], float] = {}  # By child and planned parent.
+        self._surge_count, self._surge_updated_s = 0.0, -math.inf
 
     def receive_message(self, gateway: int, message: bytes, now_s: float) -> None:
         """`message` is the reporter's short address and its report. May raise `MalformedPacketError`."""
@@ -64,6 +66,8 @@ class SurveyTable:
 
     def _record_tree(self, gateway: int, tree: TreeReport, now_s: float) -> None:
         listed = {cell.relay for cell in self._trees[gateway][0].cells} if gateway in self._trees else set()
+        if gateway in self._trees and self.links[gateway].utilization is None:
+            self._surge_count, self._surge_updated_s = self.get_surge_count(now_s) + tree.message_count, now_s
         self._trees[gateway] = tree, now_s
         for cell in tree.cells:
             if cell.relay in listed and self._is_served_elsewhere(cell.relay, gateway, now_s):
@@ -107,6 +111,14 @@ class SurveyTable:
     def list_loads_per_hour(self, now_s: float) -> list[int]:
         return [tree.load_per_hour for tree, _ in self._list_trees(now_s)]
 
+    def get_surge_count(self, now_s: float) -> float:
+        """Return the messages that contention has delivered lately, weighted by their age."""
+        return self._surge_count * math.exp((self._surge_updated_s - now_s) / _SURGE_MEMORY_S)
+
+    def get_timing(self, now_s: float) -> bytes:
+        """Return the modem timing of most gateways. One must have reported lately."""
+        return Counter(tree.timing for tree, _ in self._list_trees(now_s)).most_common(1)[0][0]
+
     def list_gateways(self, now_s: float) -> dict[int, int]:
         """Return the gateway through which each relay of the survey was last reachable."""
         return {
@@ -122,6 +134,7 @@ class SurveyTable:
             share, parent = shares[relay], self._sightings[relay].cell.parent
             if (
                 share.version == self.links[relay].version
+                and self.links[relay].utilization is not None
                 and share.parent
                 and parent not in (0, share.parent)
             ):
@@ -160,8 +173,7 @@ class SurveyTable:
         )
 
     def has_cells(self, now_s: float) -> bool:
-        relays = self.list_gateways(now_s).keys() & self.links.keys()
-        return any(self.links[relay].frequency != NO_CELL for relay in relays)
+        return any(tree.links.utilization is not None for tree, _ in self._list_trees(now_s))
 
     def get_arrangement(self, shares: Mapping[int, RelayPlan]) -> Arrangement:
         """Return the parents and frequencies of `shares`, and for other relays those in use."""

@@ -13,6 +13,7 @@ CHILD_COUNT_MAX = 8
 _HEADER = struct.Struct(">HIHHHHBBBBH")
 _APPOINTMENT = struct.Struct(">HBB")  # child, offset, deadline
 _PERIOD_STEPS_PER_S = 100
+_STANDBY_FLAG = 0x8000  # In the period.
 _STEPS_PER_PERIOD = 256
 _COST_STEPS, _UTILIZATION_STEPS = 16, 128
 
@@ -45,6 +46,7 @@ class RelayPlan(NamedTuple):
     path_cost: float = 0.0  # The part of the cell's price that does not depend on the load.
     utilization: float = 0.0  # Expected share of time in visits, polls and cell payload.
     neighbor_frequency_mask: int = 0  # Bit i is set if an audible relay has home frequency i.
+    is_standby: bool = False  # A relay in contention stays there until it is told to start its cell.
 
     @property
     def is_withdrawal(self) -> bool:
@@ -62,7 +64,7 @@ def encode_relay_plan(plan: RelayPlan) -> bytes:
     header = _HEADER.pack(
         plan.version,
         round(plan.effective_s),
-        round(plan.period_s * _PERIOD_STEPS_PER_S),
+        round(plan.period_s * _PERIOD_STEPS_PER_S) | _STANDBY_FLAG * plan.is_standby,
         plan.parent,
         plan.backup_parent,
         plan.root,
@@ -84,6 +86,7 @@ def parse_relay_plan(data: bytes) -> RelayPlan:
         version, effective_s, period, parent, backup, root, frequencies, depth, cost, utilization, mask = (
             _HEADER.unpack_from(data)
         )
+        is_standby, period = divmod(period, _STANDBY_FLAG)
         step_s = period / _PERIOD_STEPS_PER_S / _STEPS_PER_PERIOD
         appointments = [
             Appointment(child, offset * step_s, deadline * step_s)
@@ -110,4 +113,5 @@ def parse_relay_plan(data: bytes) -> RelayPlan:
         path_cost=cost / _COST_STEPS,
         utilization=utilization / _UTILIZATION_STEPS,
         neighbor_frequency_mask=mask,
+        is_standby=bool(is_standby),
     )

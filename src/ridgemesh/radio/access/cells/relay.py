@@ -14,8 +14,10 @@ from ridgemesh.radio.wire.cell_headers import CellAnnouncement, CellHeader
 from ridgemesh.radio.wire.frame import Frame
 
 _ANNOUNCEMENT_LEAD_S = 110.0
-_ANNOUNCEMENT_INTERVAL_S = 5.0, 30.0
-_ANNOUNCEMENT_DELAY_MIN_S = 2.0
+# The interval between announcements is a random share of the remaining time, plus a minimum.
+_ANNOUNCEMENT_INTERVAL_SHARE, _ANNOUNCEMENT_INTERVAL_MIN_S = (0.02, 0.25), 1.5
+_ANNOUNCEMENT_DELAY_MIN_S = 1.0
+_FIRST_ANNOUNCEMENT_DELAY_MAX_S = 1.5  # All neighbors of a relay hear its announcement at the same time.
 _LATE_START_MAX_S = 20.0  # Later, the parent has stopped its polls, so a relay must join.
 _PLAN_CHECK_INTERVAL_S = 5.0  # The mesh time jumps when a relay that has just started learns it.
 _REJOIN_INTERVAL_S = 200.0  # While it has a plan, but an uplink only in contention.
@@ -26,6 +28,8 @@ _JOIN_MARGIN_DB = 5.0  # Until the search has lasted `_SELECTIVE_SEARCH_S`.
 _SELECTIVE_SEARCH_S = 40.0
 _UNPLANNED_PERIOD_S = 15.0  # Until the first poll states the period.
 _UNPLANNED_PATH_COST = 1.0
+# A modem is too slow for slots if none of its first frames has ended within this time of the expected end.
+_TIMED_FRAME_COUNT, _FRAME_DELAY_MAX_S = 48, 0.05
 
 
 class RelayCellAccess(SwitchingAccess):
@@ -40,6 +44,33 @@ class RelayCellAccess(SwitchingAccess):
         self._is_plan_due = False  # Whether the plan's `effective_s` has passed.
         self._rejoin_s = now_s
         self._restart_s = self._uplink_timeout_s = math.inf
+        self._frame_end_s = -math.inf
+        self._untimely_frame_count = 0  # -1 once a frame has ended on time.
+
+    @property
+    def is_in_cell(self) -> bool:
+        return self._mode is AccessMode.CELL
+
+    @property
+    def utilization(self) -> float:
+        return self._station.load.utilization
+
+    @property
+    def is_modem_slow(self) -> bool:
+        """Whether the modem sends no READY, or takes longer for each frame than its settings state."""
+        return self._untimely_frame_count >= _TIMED_FRAME_COUNT
+
+    def send_due_frame(self, now_s: float) -> bytes | None:
+        data = super().send_due_frame(now_s)
+        if data and self._untimely_frame_count >= 0:
+            self._frame_end_s = now_s + self._parts.context.parameters.get_airtime_s(len(data))
+            self._untimely_frame_count += 1
+        return data
+
+    def handle_modem_ready(self, now_s: float) -> None:
+        if now_s <= self._frame_end_s + _FRAME_DELAY_MAX_S:
+            self._untimely_frame_count = -1
+        super().handle_modem_ready(now_s)
 
     @property
     def plan(self) -> RelayPlan | None:
@@ -52,11 +83,30 @@ class RelayCellAccess(SwitchingAccess):
     def install_plan(self, plan: RelayPlan, now_s: float) -> None:
         for frequency in plan.frequency, plan.parent_frequency, plan.backup_frequency:
             self._parts.context.parameters.check_frequency(frequency)
-        data = encode_relay_plan(plan)
-        if data != self._plan_buffer[: self._plan_bytes]:
-            self._plan_buffer[: len(data)], self._plan_bytes = data, len(data)
-            self._is_plan_due, self._restart_s = False, math.inf
+        if encode_relay_plan(plan) == self._plan_buffer[: self._plan_bytes]:
+            return
+        self._store_plan(plan)
+        self._is_plan_due = plan.is_standby and not self.is_in_cell
+        if not self._is_plan_due:
+            self._restart_s = math.inf
             self._change_due_s = now_s + self._parts.context.draw_delay_s(0, _PLAN_CHECK_INTERVAL_S)
+        elif self._restart_s == math.inf:
+            self._change_due_s = math.inf
+
+    def _store_plan(self, plan: RelayPlan) -> None:
+        data = encode_relay_plan(plan)
+        self._plan_buffer[: len(data)], self._plan_bytes = data, len(data)
+
+    @property
+    def awaits_start(self) -> bool:
+        """Whether `schedule_start` would have an effect."""
+        return not self.is_in_cell and self._restart_s == math.inf and self._get_due_plan() is not None
+
+    def schedule_start(self, delay_s: float, now_s: float) -> None:
+        """Announce the cell of the current plan, and open it after `delay_s`."""
+        if self.awaits_start:
+            first_delay_s = self._parts.context.draw_delay_s(0, _FIRST_ANNOUNCEMENT_DELAY_MAX_S)
+            self._restart_s, self._change_due_s = now_s + delay_s, now_s + min(first_delay_s, delay_s)
 
     def _handle_change_timer(self, now_s: float) -> bytes | None:
         plan, context = self.plan, self._parts.context
@@ -66,7 +116,8 @@ class RelayCellAccess(SwitchingAccess):
         if start_s - now_s > _ANNOUNCEMENT_LEAD_S:
             self._change_due_s = now_s + context.draw_delay_s(0, _PLAN_CHECK_INTERVAL_S)
         elif start_s > now_s:
-            self._change_due_s = min(now_s + context.draw_delay_s(*_ANNOUNCEMENT_INTERVAL_S), start_s + 1e-3)
+            interval_s = (start_s - now_s) * context.random.uniform(*_ANNOUNCEMENT_INTERVAL_SHARE)
+            self._change_due_s = min(now_s + _ANNOUNCEMENT_INTERVAL_MIN_S + interval_s, start_s + 1e-3)
             return self._announce_plan(plan, start_s - now_s, now_s)
         else:
             self._is_plan_due, self._restart_s = True, math.inf
@@ -98,6 +149,10 @@ class RelayCellAccess(SwitchingAccess):
     def _start_plan(self, plan: RelayPlan, origin_s: float, now_s: float) -> None:
         if self._mode is not AccessMode.CELL:
             self._station.load.apply_plan(plan, self._schedule.cell_overhead_s, now_s)
+        if (held := self.plan) and held.is_standby:
+            self._store_plan(held._replace(is_standby=False))
+        if self._restart_s < math.inf:  # It has found its parent's cell first.
+            self._restart_s = self._change_due_s = math.inf
         self._station.load.set_path(plan)
         self._enter_cell()
         self._uplink_timeout_s = now_s + (_ROUTE_TIMEOUT_S if plan.parent else _UPLINK_TIMEOUT_S)
@@ -117,8 +172,8 @@ class RelayCellAccess(SwitchingAccess):
             self._rejoin_s = now_s + _REJOIN_INTERVAL_S  # A returning root announces its cell meanwhile.
             return SEARCH_INTERVAL_MAX_S
         plan = self._get_due_plan()
-        is_due = plan and plan.parent and self._restart_s == math.inf and now_s >= self._rejoin_s
-        return _REJOIN_INTERVAL_S if is_due else math.inf
+        is_due = plan and plan.parent and not plan.is_standby and self.awaits_start
+        return _REJOIN_INTERVAL_S if is_due and now_s >= self._rejoin_s else math.inf
 
     def _handle_search_timer(self, now_s: float) -> None:
         if not self._station.router.has_own_uplink:
@@ -128,8 +183,8 @@ class RelayCellAccess(SwitchingAccess):
             self._schedule_search(now_s)
         else:
             self._enter_contention(now_s)
-        if self._get_due_plan() and self._restart_s == math.inf:
-            self._restart_s, self._change_due_s = now_s + _RESTART_DELAY_S * was_in_contention, now_s
+        if (plan := self.plan) and not plan.is_standby:
+            self.schedule_start(_RESTART_DELAY_S * was_in_contention, now_s)
 
     def _can_answer(self, neighbor: int) -> bool:
         """Another relay that it hears at home may be a guest, but one that it hears on a visit is not."""
@@ -199,10 +254,10 @@ class RelayCellAccess(SwitchingAccess):
             self._join_parent(frame.sender, header, now_s)
         if self._mode is AccessMode.CELL:
             self._schedule.receive_frame(frame, len(data), margin_db, now_s)
-        elif isinstance(header, CellAnnouncement) and self._restart_s == math.inf:
-            plan = self._get_due_plan()
-            if plan and plan.parent == frame.sender:  # The whole tree restarts with its root.
-                self._restart_s, self._change_due_s = now_s + header.delay_s, now_s
+        elif isinstance(header, CellAnnouncement) and not header.is_withdrawal:
+            plan = self.plan  # The whole district starts together. Later, each tree restarts with its root.
+            if plan and (plan.is_standby or plan.parent == frame.sender):
+                self.schedule_start(header.delay_s, now_s)
 
     def _is_parent_candidate(
         self, frame: Frame, header: CellHeader, margin_db: float | None, now_s: float

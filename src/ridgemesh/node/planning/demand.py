@@ -1,0 +1,34 @@
+"""Whether a district's load needs cells. Contention has a third of their latency, and is silent when idle."""
+
+from ridgemesh.node.planning.table import SurveyTable
+
+# Of one tree, and the mean of all. Below these, contention keeps up.
+START_LOAD_PER_HOUR, START_MEAN_LOAD_PER_HOUR = 700, 200
+IDLE_TIMEOUT_S = 900.0  # Below `_IDLE_LOAD_SHARE` of those loads. The plan is then withdrawn.
+
+_IDLE_LOAD_SHARE = 0.7
+# The messages in `SurveyTable.get_surge_count` that start cells at once. A tree near its limit drains the
+# backlog of an overload slowly, so the averaged loads are too late. The count of 1,000 an hour is 4 ± 1.5.
+_SURGE_COUNT_MIN, _SURGE_COUNT_PER_GATEWAY = 12, 1.25
+
+
+class DemandMonitor:
+    def __init__(self, now_s: float) -> None:
+        self.is_needed = False
+        self.load_per_hour = 0
+        self.idle_s = self._busy_s = now_s  # When cells were last unnecessary, and the load last high.
+
+    def observe_loads(self, table: SurveyTable, has_cells: bool, now_s: float) -> None:
+        loads = table.list_loads_per_hour(now_s)
+        self.load_per_hour = sum(loads)
+        total_limit = max(START_MEAN_LOAD_PER_HOUR * len(loads), START_LOAD_PER_HOUR)
+        surge_limit = max(_SURGE_COUNT_PER_GATEWAY * len(loads), _SURGE_COUNT_MIN)
+        load_share = max(max(loads) / START_LOAD_PER_HOUR, self.load_per_hour / total_limit)
+        is_overloaded = load_share >= 1 or table.get_surge_count(now_s) >= surge_limit
+        if is_overloaded or load_share >= _IDLE_LOAD_SHARE:
+            self._busy_s = now_s
+        self.is_needed = is_overloaded or (
+            (has_cells or self.is_needed) and now_s < self._busy_s + IDLE_TIMEOUT_S
+        )
+        if not self.is_needed:
+            self.idle_s = now_s
