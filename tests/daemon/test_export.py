@@ -11,6 +11,7 @@ from support.processes import create_identity, provision_member
 from ridgemesh.cli.main import main
 from ridgemesh.daemon.feeds import geojson
 from ridgemesh.messaging.model import Location, Notice, NoticeKind
+from ridgemesh.messaging.track_report import TrackFix, create_track_report
 
 START_S = 1_600_000_020  # 2020-09-13 12:27 UTC
 SOS_TEXT = 'Süd </desc> & "ridge"\x01'
@@ -112,3 +113,19 @@ def test_invalid_argument_is_named_and_writes_nothing(
     result = run_export(directory, *arguments)
     assert result.exit_code == 2 and expected_error in result.output
     assert not list(tmp_path.iterdir())
+
+
+def test_track_breaks_at_a_gap_and_has_each_logged_fix_once(tmp_path):
+    directory = provision_member(tmp_path / "base", "Base", 1)
+    fixes = [TrackFix(START_S + 30 * index, 46.5 + index / 1000, 7.8) for index in (0, 1, 2, 3, 20, 21, 22)]
+    reports = [
+        ("Team 1", last.time_s, create_track_report(Location(last.lat, last.lon), last.time_s, trail))
+        for *trail, last in (fixes[:3], fixes[4:6], fixes)
+    ]
+    add_inbox_messages(directory, [*reports, ("Team 1", START_S + 7200, Location(46.6, 7.8))])
+
+    (track,) = gpxpy.parse(run_export(directory).stdout).tracks
+    times_s = [[point.time.timestamp() - START_S for point in part.points] for part in track.segments]
+    assert times_s == [[0, 30, 60, 90], [600, 630, 660], [7200]]
+    document = json.loads(run_export(directory, "--format", "geojson", "--until", "2020-09-13T12:38Z").stdout)
+    assert [len(feature["geometry"]["coordinates"]) for feature in document["features"][1:]] == [4, 2]

@@ -3,6 +3,7 @@
 import logging
 import math
 from collections.abc import Callable, Mapping
+from contextlib import suppress
 from dataclasses import asdict
 
 from ridgemesh.core.errors import InputError, StorageError
@@ -16,7 +17,7 @@ _logger = logging.getLogger(__name__)
 
 
 class PositionReporter:
-    """Sends a fix to `recipient` at most once every `interval_s`.
+    """Sends a fix to `recipient` at most once every `interval_s`, and offers every fix to `log_fix`.
 
     Each congestion level above `_IDLE_LEVEL` doubles the interval, up to a share of `overdue_after_s`.
     """
@@ -28,11 +29,13 @@ class PositionReporter:
         send_message: Callable[[Mapping[str, object]], object],
         get_congestion_level: Callable[[], float],
         overdue_after_s: float,
+        log_fix: Callable[[Mapping[str, object]], object] = lambda request: None,
     ) -> None:
         self._recipient = recipient
         self._interval_s = interval_s
         self._interval_max_s = max(interval_s, _OVERDUE_SHARE_MAX * overdue_after_s)
         self._send_message = send_message
+        self._log_fix = log_fix
         self._get_congestion_level = get_congestion_level
         self._reported_s = self._report_due_s = -math.inf
         self._report_count = 0
@@ -47,7 +50,12 @@ class PositionReporter:
 
     def offer_fix(self, location: Location, fix_time_s: float, now_s: float, **flags: bool) -> None:
         """Report the fix if one is due at the uptime `now_s`. `flags` are further fields of the request."""
-        if self._recipient is None or now_s < self._report_due_s:
+        if self._recipient is None:
+            return
+        request = {"to": self._recipient, "location": asdict(location), "fix_time_s": fix_time_s, **flags}
+        with suppress(InputError, StorageError):  # The next report fails alike, and states the error.
+            self._log_fix(request)
+        if now_s < self._report_due_s:
             return
         # The level is not read again before the new due time, so the end of congestion causes no burst.
         self._report_due_s = self._reported_s + self._compute_interval_s()
@@ -55,9 +63,7 @@ class PositionReporter:
             return
         self._reported_s, self._report_due_s, self._report_error = now_s, now_s + self._interval_s, None
         try:
-            self._send_message(
-                {"to": self._recipient, "location": asdict(location), "fix_time_s": fix_time_s, **flags}
-            )
+            self._send_message(request)
         except (InputError, StorageError) as error:
             self._report_error = str(error)
             _logger.error("cannot report the position to %s: %s", self._recipient, error)

@@ -29,6 +29,7 @@ from ridgemesh.messaging.delivery.records import (
     OrderStatusRecord,
 )
 from ridgemesh.messaging.delivery.replies import ReplyQueue
+from ridgemesh.messaging.delivery.track_sender import TrackSender
 from ridgemesh.messaging.lxmf.outsiders import LxmfEndpoint
 from ridgemesh.messaging.model import (
     COMMAND_RECIPIENT,
@@ -79,6 +80,7 @@ class Messenger:
         )
         self.fanout = NoticeFanout(context, self._outbox, self._members, self.broadcasts, now_s)
         self._presence = PresenceQuerier(context, self._outbox, self.broadcasts.send_presence_query)
+        self.tracks = TrackSender(context, self._members, self.send_message, now_s)
         self._clock = context.clock
         self._clock_offset_s = math.inf  # The clock may have been set while the node was stopped.
         self._checkpoint_timer_s = now_s + CHECKPOINT_INTERVAL_S if context.host else math.inf
@@ -107,6 +109,7 @@ class Messenger:
         idempotency_key: str | None = None,
         fix_time_s: float | None = None,
         is_fix_current: bool = False,
+        fix_age_s: float | None = None,
         is_point: bool = False,
         is_private: bool | None = None,
         original: OutboxMessage | None = None,
@@ -117,6 +120,7 @@ class Messenger:
         A call that repeats `idempotency_key` returns the first call's message in its current state.
         A location's `fix_time_s`, in Unix time, replaces the creation time that the recipient sees.
         `is_fix_current` states that the fix is of this moment, even if this node's clock disagrees.
+        `fix_age_s` states another age in the same way.
         `is_point` marks a location as a point of interest, and not this device's position.
         `is_private` decides whether a coordinator's message to a member stays out of the incident log.
         A resend names its `original`, whose time and order a member then sees.
@@ -138,10 +142,10 @@ class Messenger:
         if is_lxmf and is_point and isinstance(content, Location):
             # LXMF telemetry always means the sender's own position.
             content, is_point = _describe_point(content), False
-        position = None
+        position, fix_age_s = None, 0 if is_fix_current else fix_age_s
         if isinstance(content, Location) and not is_point:
             records = self._members.records
-            position = records.create_position_report(content, is_emergency, fix_time_s, is_fix_current)
+            position = records.create_position_report(content, is_emergency, fix_time_s, fix_age_s)
         if is_lxmf:
             encoded = self._encode_lxmf_message(recipient, content, is_direct, fix_time_s, position)
         else:
@@ -156,11 +160,10 @@ class Messenger:
         if previous := self._find_previous_message(idempotency_key, recipient, encoded.content, is_emergency):
             return previous
         encoded = encoded._replace(is_shared=is_message_shared(self.context, recipient, encoded, is_private))
-        fix_age_s = (
-            0 if is_fix_current or not fix_time_s else max(0, round(encoded.created_at_s - fix_time_s))
-        )
+        if fix_age_s is None:
+            fix_age_s = encoded.created_at_s - fix_time_s if fix_time_s else 0
         return self._submit_message(
-            encoded, recipient, expiry_s, is_emergency, idempotency_key, fix_age_s, now_s
+            encoded, recipient, expiry_s, is_emergency, idempotency_key, max(0, round(fix_age_s)), now_s
         )
 
     def send_notice(
@@ -297,6 +300,7 @@ class Messenger:
             self.broadcasts.timer_s,
             self.fanout.timer_s,
             self._presence.timer_s,
+            self.tracks.timer_s,
             self._receiver.timer_s,
             self._checkpoint_timer_s,
             self._replies.timer_s,
@@ -353,6 +357,7 @@ class Messenger:
                 for reply in self._receiver.take_deferred_replies(now_s):
                     self._replies.send_reply(reply, now_s)
         self.fanout.handle_timer(now_s)
+        self.tracks.handle_timer(now_s)
         self._outsiders.handle_timer(now_s)
         self._outbox.handle_timer(now_s)
         self._presence.handle_timer(now_s)

@@ -21,7 +21,7 @@ METRICS_PATH = f"{API_PREFIX}/metrics"
 
 # The handlers of these GET routes parse their query. Every other route of the API refuses one.
 _QUERY_PATH_PATTERN = re.compile(
-    "/(admission|conversations|coordinates|groups|inbox|markers|outbox|received-groups|sos"
+    "/(admission|conversations|coordinates|groups|inbox|markers|outbox|positions|received-groups|sos|tracks"
     "|(conversations|incidents|positions|tiles|undelivered)/.+)"
 )
 _BODYLESS_PATH_PATTERN = re.compile("/(groups|markers|outbox|sos|urgent)/.+")  # Actions on one object.

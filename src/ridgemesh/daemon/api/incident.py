@@ -2,7 +2,7 @@
 
 import asyncio
 from collections.abc import Callable
-from typing import Annotated, Any
+from typing import Annotated, Any, TypedDict
 from urllib.parse import unquote
 
 from microdot import Request
@@ -18,6 +18,7 @@ from ridgemesh.daemon.api.request_schema import (
     MarkReadRequest,
     OffsetQuery,
     SinceQuery,
+    Unsigned,
 )
 from ridgemesh.daemon.api.validation import (
     parse_body,
@@ -56,11 +57,17 @@ from ridgemesh.messaging.store import conversations, positions
 from ridgemesh.messaging.store.notices import NoticeCopy, list_deliveries
 from ridgemesh.messaging.store.positions import Position
 from ridgemesh.messaging.store.table_check import verify_tables
+from ridgemesh.messaging.store.tracks import get_last_inbox_row_id, list_received_points
+from ridgemesh.messaging.track_lines import split_lines
 from ridgemesh.node.names import match_team, resolve_address
 
 _BATCH_GAP_S = 0.005  # Another request takes several turns of the event loop.
 
 _FRESH_FIX_AGE_MAX_S = 60
+
+
+class _PositionsQuery(TypedDict, total=False):
+    after_row_id: Unsigned
 
 
 class _TrackQuery(SinceQuery, total=False):
@@ -148,24 +155,30 @@ class IncidentApi:
         )
         return {}
 
-    async def _list_positions(self, request: Request) -> dict[str, list[PositionRecord]]:
-        verify_tables(self._store, "contacts")
+    async def _list_positions(self, request: Request) -> dict[str, Any]:
+        query = parse_query(request, _PositionsQuery)
+        if not query.get("after_row_id"):
+            verify_tables(self._store, "contacts")
         newest_positions = [
             position
-            for position in positions.list_newest_positions(self._store)
+            for position in positions.list_newest_positions(self._store, **query)
             if self._is_position_source(position.address)
         ]
         if own_position := self.find_own_position():
             newest_positions.append(own_position)
-        return {"positions": self._format_positions(newest_positions)}
+        cursor = {"last_row_id": get_last_inbox_row_id(self._store)} if query else {}
+        return {"positions": self._format_positions(newest_positions), **cursor}
 
-    async def _list_track(self, request: Request, peer: str) -> dict[str, list[PositionRecord]]:
+    async def _list_track(self, request: Request, peer: str) -> dict[str, Any]:
         page = parse_query(request, _TrackQuery)
         address = self._resolve_peer(peer)
-        track = (
-            positions.list_track(self._store, address, **page) if self._is_position_source(address) else []
-        )
-        return {"positions": self._format_positions(track)}
+        since_s, limit = page.get("since_s", 0), page.get("limit", positions.TRACK_POINT_COUNT_MAX)
+        points = list_received_points(self._store, address, since_s, limit)
+        records: list[dict[str, object]] = []
+        for line in split_lines(points if self._is_position_source(address) else []):
+            first, *others = self._format_positions([Position(address, p.location, p.time_s) for p in line])
+            records += {**first, "is_after_gap": True} if records else {**first}, *map(dict, others)
+        return {"positions": records}
 
     async def _list_urgent_messages(self, request: Request) -> dict[str, Any]:
         verify_tables(self._store, "urgent_messages")

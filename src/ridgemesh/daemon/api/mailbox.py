@@ -1,7 +1,7 @@
 """Translation between the API's JSON objects and an endpoint's messenger."""
 
 import json
-from collections.abc import Iterator, Mapping
+from collections.abc import Callable, Iterator, Mapping
 from contextlib import contextmanager
 from dataclasses import fields
 from typing import TYPE_CHECKING, Any
@@ -169,12 +169,34 @@ class Mailbox:
                 self.messenger.send_message(recipient, content, now_s, **values)
             )
 
-    def send_position_report(self, request: Mapping[str, Any]) -> OutboxRecord:
+    def send_position_report(self, request: Mapping[str, Any]) -> None:
+        """Send a fix from `PositionReporter`, in a track report if the recipient and the fix permit that."""
+        if not self._pass_track_fix(self.messenger.tracks.send_report, request):
+            self.send_message({**request, "to": self._resolve_report_recipient(request["to"]).hex()})
+
+    def log_position(self, request: Mapping[str, Any]) -> None:
+        self._pass_track_fix(self.messenger.tracks.log_fix, request)
+
+    def _pass_track_fix(
+        self, handle_fix: Callable[[bytes, Location, float, float, float], None], request: Mapping[str, Any]
+    ) -> bool:
+        """Return False if the fix cannot be part of a track."""
+        recipient, location = self._resolve_report_recipient(request["to"]), Location(**request["location"])
+        time_s = request["fix_time_s"]
+        if not self.messenger.tracks.can_track(recipient, location, time_s):
+            return False
+        age_s = 0 if request.get("is_fix_current") else max(0, self.messenger.context.get_utc_s() - time_s)
+        with self.open_submission() as now_s:
+            if request.get("is_gps_time"):
+                self.messenger.confirm_clock(time_s, now_s)
+            handle_fix(recipient, location, time_s, age_s, now_s)
+        return True
+
+    def _resolve_report_recipient(self, name: str) -> bytes:
         """The default `report_to`, "command", means the coordinators even if a member has that call sign."""
-        if request["to"] == "command" and self._roster:
-            name = format_call_sign(COMMAND_RECIPIENT, self._roster) or COMMAND_RECIPIENT.hex()
-            request = {**request, "to": name}
-        return self.send_message(request)
+        return (
+            COMMAND_RECIPIENT if name == "command" and self._roster else resolve_address(name, self._roster)
+        )
 
     def resolve_idempotency_key(self, route: str, values: dict[str, Any]) -> OutboxMessage | None:
         """Return the first message of a repeated request, or else bind the key in `values` to the request.

@@ -6,12 +6,11 @@ Maps differ in the property that labels a feature, so `name` and `title` are equ
 
 import json
 from collections.abc import Iterator
-from itertools import islice
 
 from ridgemesh.daemon.feeds.text import format_utc
 from ridgemesh.daemon.feeds.tracks import Track, TrackQuery, Waypoint
 
-LINE_POINT_COUNT_MAX = 10_000  # A longer track becomes several lines that share their end points.
+LINE_POINT_COUNT_MAX = 10_000  # A longer line becomes several that share their end points.
 
 
 def _format_feature(
@@ -44,8 +43,12 @@ def _generate_features(query: TrackQuery) -> Iterator[str]:
             description=waypoint.text,
         )
     for track in query.generate_tracks():
-        points = [next(track.points)]
-        while len(points := [points[-1], *islice(track.points, LINE_POINT_COUNT_MAX - 1)]) > 1:
+        parts = (
+            line[start : start + LINE_POINT_COUNT_MAX]
+            for line in track.lines
+            for start in range(0, len(line) - 1, LINE_POINT_COUNT_MAX - 1)
+        )
+        for points in parts:
             yield _format_feature(
                 track,
                 "LineString",

@@ -5,7 +5,7 @@ from html import escape
 
 from ridgemesh.daemon.feeds.text import format_utc, replace_invalid_characters
 from ridgemesh.daemon.feeds.tracks import TrackQuery
-from ridgemesh.messaging.store.tracks import Point
+from ridgemesh.messaging.track_lines import Point
 
 
 def _format_elements(**texts: str) -> str:
@@ -30,8 +30,10 @@ def generate_gpx(query: TrackQuery) -> Iterator[str]:
         )
         yield _format_point("wpt", waypoint.point, children)
     for track in query.generate_tracks():
-        yield f"<trk>{_format_elements(name=track.name, src=track.address.hex())}<trkseg>\n"
-        for point in track.points:
-            yield _format_point("trkpt", point)
-        yield "</trkseg></trk>\n"
+        yield f"<trk>{_format_elements(name=track.name, src=track.address.hex())}\n"
+        for line in track.lines:
+            yield "<trkseg>\n"
+            yield from (_format_point("trkpt", point) for point in line)
+            yield "</trkseg>\n"
+        yield "</trk>\n"
     yield "</gpx>\n"

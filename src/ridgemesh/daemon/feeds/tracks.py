@@ -1,4 +1,4 @@
-"""Received positions as waypoints and tracks, read from the inbox in constant memory."""
+"""Received positions as waypoints and tracks, read from the inbox one sender at a time."""
 
 import math
 from collections.abc import Callable, Collection, Iterator
@@ -8,7 +8,8 @@ from typing import NamedTuple
 
 from ridgemesh.incident.markers import list_markers
 from ridgemesh.messaging.store.messages import MessageStore
-from ridgemesh.messaging.store.tracks import Point, TrackReader
+from ridgemesh.messaging.store.tracks import TrackReader
+from ridgemesh.messaging.track_lines import Point, split_lines
 
 
 class Waypoint(NamedTuple):
@@ -22,7 +23,7 @@ class Waypoint(NamedTuple):
 class Track(NamedTuple):
     name: str
     address: bytes
-    points: Iterator[Point]
+    lines: Iterator[list[Point]]  # The parts between its gaps.
 
 
 @dataclass(frozen=True, slots=True)
@@ -35,7 +36,7 @@ class TrackQuery:
     senders: Collection[bytes] = ()
     since_s: float = -math.inf
     until_s: float = math.inf
-    own_address: bytes = b""  # The author of the markers that this node sent.
+    own_address: bytes = b""  # Of this node's own track and markers.
 
     def generate_waypoints(self) -> Iterator[Waypoint]:
         """Yield each sender's newest position, then every emergency position, point and marker."""
@@ -55,11 +56,11 @@ class TrackQuery:
     def generate_tracks(self) -> Iterator[Track]:
         """Yield a track, in order of fix time, for each sender with at least one position."""
         for sender, _ in self._find_newest_points():
-            yield Track(self._get_name(sender), sender, self._reader.generate_points(sender))
+            yield Track(self._get_name(sender), sender, split_lines(self._reader.list_points(sender)))
 
     @property
     def _reader(self) -> TrackReader:
-        return TrackReader(self.database, self.since_s, self.until_s)
+        return TrackReader(self.database, self.since_s, self.until_s, self.own_address)
 
     def _find_newest_points(self) -> Iterator[tuple[bytes, Point]]:
         for sender in sorted(filter(self._is_selected, self._reader.list_senders()), key=self._get_name):

@@ -19,16 +19,20 @@ from ridgemesh.messaging.delivery.records import (
     ID_PREFIX_BYTES,
     MESSAGE_HEADER_BYTES,
     SEQUENCE_COUNT,
+    EnvelopeHeader,
     FragmentStatusRecord,
     MessageRecord,
     encode_compressed_text,
     encode_record,
     parse_record,
+    split_envelope_header,
 )
 from ridgemesh.messaging.model import Location, OutboxMessage
 from ridgemesh.messaging.store.inbox_order import PROMPT_AGE_S_MAX
 from ridgemesh.messaging.store.positions import find_newest_location, list_fixes_since_proof
+from ridgemesh.messaging.track_report import TrackReport, is_trackable
 
+INTERIM_HEADER = EnvelopeHeader(is_repetition=True).encode()
 REJECTION = FragmentStatusRecord(bytes(ID_PREFIX_BYTES), 0, 0)
 SUSPENSION_S = 3600.0  # A pair whose clocks disagree takes one more round trip in this time.
 
@@ -42,6 +46,8 @@ _TEXT_HEADER_MIN = 0xC00000
 # By size in bytes: the moduli of latitude and longitude, in units of 1e-5 degrees, and of altitude in meters.
 _LOCATION_MODULI = {6: (1_740, 1_740, 500), 7: (13_900, 13_900, 2_000), 10: (18_000_001, 36_000_001, 10_000)}
 _GLOBAL_BYTES = max(_LOCATION_MODULI)
+# An interim track report is the form of this size and the trail, padded to a size that no position has.
+_INTERIM_LOCATION_BYTES = 7
 _GLOBAL_ORIGIN = Location(0, 0, 4_500)  # The center of the ranges of `_GLOBAL_BYTES`.
 _UNPROVEN_FIX_COUNT_MAX = 8
 _PEER_COUNT_MAX = 1024
@@ -49,7 +55,7 @@ _PEER_COUNT_MAX = 1024
 
 def abbreviate_record(plaintext: bytes, utc_s: float, references: Sequence[Location | None]) -> bytes | None:
     """Return the shortest form of `plaintext` that expands correctly with each of `references`, if any."""
-    record = parse_record(plaintext)
+    record = parse_record(split_envelope_header(plaintext)[1])
     if not isinstance(record, MessageRecord):
         return None
     forms = []
@@ -62,6 +68,9 @@ def abbreviate_record(plaintext: bytes, utc_s: float, references: Sequence[Locat
             for value, modulus in zip(values, (*moduli, _ACCURACY_COUNT, _TIME_COUNT), strict=True):
                 number = number * modulus + value % modulus
             forms.append(number.to_bytes(size_bytes))
+    if isinstance(record.content, TrackReport):
+        forms = [form + record.content.trail for form in forms if len(form) == _INTERIM_LOCATION_BYTES]
+        forms = [form + bytes(len(form) in _LOCATION_MODULI) for form in forms]
     for form in forms:
         if all(expand_record(form, utc_s, reference) == plaintext for reference in references or [None]):
             return form
@@ -76,6 +85,9 @@ def expand_record(abbreviation: bytes, utc_s: float, reference: Location | None)
         created_at_s = _restore_value(header, _TIME_COUNT, earliest_s)
         sequence = header // _TIME_COUNT % SEQUENCE_COUNT
         return encode_compressed_text(created_at_s, sequence, abbreviation[_TEXT_HEADER_BYTES:])
+    trail = None
+    if len(abbreviation) not in _LOCATION_MODULI and len(abbreviation) > _INTERIM_LOCATION_BYTES:
+        abbreviation, trail = abbreviation[:_INTERIM_LOCATION_BYTES], abbreviation[_INTERIM_LOCATION_BYTES:]
     moduli = _LOCATION_MODULI.get(len(abbreviation))
     origin = _GLOBAL_ORIGIN if len(abbreviation) == _GLOBAL_BYTES else reference
     if moduli is None or origin is None:
@@ -90,9 +102,13 @@ def expand_record(abbreviation: bytes, utc_s: float, reference: Location | None)
         location = create_location(values)
     except InputError:
         return None
-    return encode_record(
-        MessageRecord(_restore_value(time_digit, _TIME_COUNT, earliest_s), 0, False, location)
-    )
+    record = MessageRecord(_restore_value(time_digit, _TIME_COUNT, earliest_s), 0, False, location)
+    if trail is None:
+        return encode_record(record)
+    if not is_trackable(location):
+        return None
+    report = TrackReport(location.lat, location.lon, location.altitude_m, accuracy_m, trail.rstrip(b"\0"))
+    return INTERIM_HEADER + encode_record(record._replace(content=report))
 
 
 def _restore_value(residue: int, modulus: int, minimum: int) -> int:
@@ -123,8 +139,18 @@ class Abbreviator:
         """Return False if they are already suspended."""
         return _start_interval(self._suspension_times_s, recipient, SUSPENSION_S, now_s)
 
+    def _is_suspended(self, recipient: bytes, now_s: float) -> bool:
+        return now_s < self._suspension_times_s.get(recipient, -math.inf) + SUSPENSION_S
+
+    def abbreviate_interim_report(self, recipient: bytes, plaintext: bytes, now_s: float) -> bytes | None:
+        """Any interim report since the last proof may be the reference. Each was near the proven fix too."""
+        references = list_fixes_since_proof(self._context.store, recipient, _UNPROVEN_FIX_COUNT_MAX)
+        if not references or self._is_suspended(recipient, now_s):
+            return None
+        return abbreviate_record(plaintext, self._context.get_utc_s(), references)
+
     def abbreviate_record(self, message: OutboxMessage, plaintext: bytes, now_s: float) -> bytes | None:
-        if now_s < self._suspension_times_s.get(message.recipient, -math.inf) + SUSPENSION_S:
+        if self._is_suspended(message.recipient, now_s):
             return None
         store, utc_s = self._context.store, self._context.get_utc_s()
         # Old messages are sent whole, so after a rejection they would overtake the newest position.

@@ -2,8 +2,15 @@
 
 import struct
 from collections.abc import Callable
+from contextlib import suppress
+from dataclasses import astuple
 
-from ridgemesh.messaging.delivery.location_codec import UNITS_PER_DEGREE
+from ridgemesh.messaging.delivery.location_codec import (
+    COMPACT_LOCATION_BYTES,
+    UNITS_PER_DEGREE,
+    encode_location,
+    parse_location,
+)
 from ridgemesh.messaging.model import (
     CALLOUT_PREFIX_BYTES,
     Answer,
@@ -13,6 +20,7 @@ from ridgemesh.messaging.model import (
     MarkerKind,
     TypedPayload,
 )
+from ridgemesh.messaging.track_report import TRACK_REPORT_TYPE, TrackReport
 from ridgemesh.messaging.versioned.notices import describe_payload
 
 FIELD_CODE_MIN = 8
@@ -50,6 +58,22 @@ def encode_payload(payload: TypedPayload) -> bytes:
     return bytes(header) + payload.data
 
 
+def encode_track_report(report: TrackReport) -> bytes:
+    location = encode_location(report)
+    assert len(location) == COMPACT_LOCATION_BYTES, "see `is_trackable`"
+    return encode_payload(TypedPayload(TRACK_REPORT_TYPE, location + report.trail))
+
+
+def _parse_track_report(payload: TypedPayload) -> TrackReport | None:
+    location, trail = payload.data[:COMPACT_LOCATION_BYTES], payload.data[COMPACT_LOCATION_BYTES:]
+    is_canonical = len(location) == COMPACT_LOCATION_BYTES and not trail.endswith(b"\0")
+    if payload.payload_type == TRACK_REPORT_TYPE and is_canonical:
+        with suppress(ValueError):
+            lat, lon, altitude_m, accuracy_m = astuple(parse_location(location))
+            return TrackReport(lat, lon, altitude_m, accuracy_m, trail)
+    return None
+
+
 def _parse_payload(body: bytes) -> TypedPayload:
     payload_type, is_continued, size_bytes = body[0] & 7, body[0] & 8, 1
     while is_continued:
@@ -63,7 +87,8 @@ def _parse_payload(body: bytes) -> TypedPayload:
 def parse_field_content(body: bytes, parse_text: Callable[[bytes, bool], str]) -> Content:
     """Raises `ValueError` or `struct.error`. `parse_text` takes a note and whether it is compressed."""
     if (code := body[0] >> 4) == _PAYLOAD_CODE:
-        return describe_payload(_parse_payload(body))
+        payload = _parse_payload(body)
+        return _parse_track_report(payload) or describe_payload(payload)
     if code < _MARKER_CODE_MIN:
         raise ValueError(f"content {code=} is unassigned")
     if code == _ANSWER_CODE:

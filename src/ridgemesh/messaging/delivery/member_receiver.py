@@ -165,7 +165,8 @@ class MemberReceiver:
         match record := reception.record:
             case MessageRecord() if reception.is_repetition:
                 self._save_message(reception, record, b"", now_s)
-                context.record_contact(reception.sender.address, context.get_utc_s(), is_shared=False)
+                if not is_position_report(record):  # An interim track report has its own inbox row.
+                    context.record_contact(reception.sender.address, context.get_utc_s(), is_shared=False)
                 if isinstance(record.content, Notice):
                     context.store.call_after_commit(partial(self._handle_repetition, record.content, now_s))
             case MessageRecord():

@@ -13,7 +13,7 @@ from ridgemesh.crypto.proof import compute_message_id, get_proof_subject, get_si
 from ridgemesh.crypto.roster import Member
 from ridgemesh.crypto.stored_proof import StoredProof
 from ridgemesh.messaging.context import MessagingContext, list_recipient_addresses
-from ridgemesh.messaging.delivery.abbreviations import REJECTION, Abbreviator
+from ridgemesh.messaging.delivery.abbreviations import INTERIM_HEADER, REJECTION, Abbreviator
 from ridgemesh.messaging.delivery.aggregate_proofs import AggregateMatcher
 from ridgemesh.messaging.delivery.command_keys import CommandKeys
 from ridgemesh.messaging.delivery.fragments import AttemptPlanner
@@ -41,6 +41,7 @@ from ridgemesh.messaging.delivery.records import (
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, OutboxMessage, PendingReason, is_position_report
 from ridgemesh.messaging.store.messages import EncodedMessage
 from ridgemesh.messaging.store.outbox_order import has_proven_key
+from ridgemesh.messaging.track_report import TrackReport
 from ridgemesh.radio.wire.proofs import parse_aggregate_proof
 
 
@@ -200,6 +201,21 @@ class MemberSender:
         plaintext = EnvelopeHeader(is_repetition=True).encode() + encode_record(record)
         envelope = self._get_send_key(recipient).encrypt_envelope(plaintext, Label.DELAYED)
         return [Packet(PacketKind.MESSAGE, self._context.short_address, destination, envelope)]
+
+    def create_interim_report(
+        self, recipient: bytes, report: TrackReport, time_s: int, now_s: float
+    ) -> Packet:
+        """Return the packet of a current `report`, which `recipient` saves but does not prove."""
+        record = self.records.create_position_report(report, False, time_s, 0)
+        key, plaintext = self._get_send_key(recipient), INTERIM_HEADER + encode_record(record)
+        form = self._abbreviator.abbreviate_interim_report(recipient, plaintext, now_s)
+        envelope = (
+            key.encrypt_abbreviation(plaintext, form)
+            if form
+            else key.encrypt_envelope(plaintext, Label.PROMPT)
+        )
+        destination = self.find_destination(recipient) or UPLINK_ADDRESS
+        return Packet(PacketKind.MESSAGE, self._context.short_address, destination, envelope)
 
     def accept_logged_message(self, message_id: bytes, author: bytes, plaintext: bytes) -> StoredProof:
         """Save and prove a message to this coordinator, which has taken over sending it."""

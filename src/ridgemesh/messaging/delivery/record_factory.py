@@ -26,7 +26,7 @@ from ridgemesh.messaging.model import (
 )
 from ridgemesh.messaging.store.inbox_order import PROMPT_AGE_S_MAX
 from ridgemesh.messaging.store.messages import DAMAGED_DETAILS_PREFIX, DAMAGED_TEXT_PREFIX
-from ridgemesh.messaging.store.positions import find_last_sent_fix
+from ridgemesh.messaging.store.positions import find_last_outbox_fix
 
 _CURRENT_FIX_AGE_S_MAX = 2.0
 
@@ -60,9 +60,9 @@ class RecordFactory:
         return _set_order_key(record, key)
 
     def create_position_report(
-        self, location: Location, is_emergency: bool, fix_time_s: float | None, is_fix_current: bool
+        self, location: Location, is_emergency: bool, fix_time_s: float | None, age_s: float | None
     ) -> MessageRecord:
-        """Return a new report of this device's position.
+        """Return a new report of this device's position. Without `age_s`, the wall clock gives the age.
 
         The short form has no sequence. If a restored sender repeats a position with the same time in that
         form, it is the report that the recipient already has.
@@ -71,7 +71,7 @@ class RecordFactory:
         record = MessageRecord(_round_time_s(time_s), 0, is_emergency, location)
         is_short = encode_short_location(record, location) is not None
         key = record.get_order_key() if is_short else self._draw_key(record.created_at_s)
-        age_s = 0 if is_fix_current else self._context.get_utc_s() - time_s
+        age_s = self._context.get_utc_s() - time_s if age_s is None else age_s
         return _set_order_key(record, self._assign_fix_key(key, location, age_s))
 
     def repeat_record(self, message: OutboxMessage) -> MessageRecord:
@@ -124,7 +124,7 @@ class RecordFactory:
         Ages decide whether it is the newest, because either fix's time may be from a wrong clock.
         """
         is_dated = _CURRENT_FIX_AGE_S_MAX < age_s != FIX_AGE_S_MAX
-        if is_dated and (last_fix := find_last_sent_fix(self._context.store)):
+        if is_dated and (last_fix := find_last_outbox_fix(self._context.store)):
             elapsed_s = self._context.clock.estimate_age_s(last_fix.created_at_s, last_fix.clock_offset_s)
             lag_s = age_s - elapsed_s - last_fix.fix_age_s % FIX_AGE_S_MAX  # An unknown age adds nothing.
             if lag_s > _CURRENT_FIX_AGE_S_MAX:

@@ -18,6 +18,7 @@ from ridgemesh.messaging.delivery.field_records import (
     encode_answer,
     encode_marker,
     encode_payload,
+    encode_track_report,
     parse_field_content,
 )
 from ridgemesh.messaging.delivery.location_codec import (
@@ -42,6 +43,7 @@ from ridgemesh.messaging.model import (
     get_payload,
 )
 from ridgemesh.messaging.text.compression import compress_text, decompress_text
+from ridgemesh.messaging.track_report import TrackReport
 
 ENVELOPE_BYTES_MAX = 120  # The radio carries a payload of this size without fragmenting it.
 SEQUENCE_COUNT = 1 << 11
@@ -231,6 +233,8 @@ def encode_canonical_message(message: MessageRecord) -> bytes:
 def _encode_plain_message(message: MessageRecord) -> bytes:
     if payload := get_payload(message.content):
         return _encode_message_header(_RecordType.NOTICE, message) + encode_payload(payload)
+    if isinstance(message.content, TrackReport):
+        return _encode_message_header(_RecordType.NOTICE, message) + encode_track_report(message.content)
     if isinstance(message.content, Location):
         return _encode_message_header(_RecordType.LOCATION, message) + encode_location(message.content)
     if isinstance(message.content, Notice):
@@ -301,6 +305,8 @@ def _encode_shortest_message(message: MessageRecord) -> bytes:
             return _encode_message_header(_RecordType.NOTICE, message) + _encode_notice(notice, compressed)
         case Marker() as marker if compressed := compress_text(marker.text):
             return _encode_message_header(_RecordType.NOTICE, message) + encode_marker(marker, compressed)
+        case TrackReport():
+            pass
         case Location() as location if encoded := encode_short_location(message, location):
             return encoded
     return _encode_plain_message(message)

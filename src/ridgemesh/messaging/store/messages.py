@@ -4,7 +4,7 @@ import sqlite3
 import struct
 from collections.abc import Callable, Iterator, Sequence, Sized
 from contextlib import contextmanager, suppress
-from dataclasses import astuple, replace
+from dataclasses import replace
 from operator import itemgetter
 from typing import Any, Literal, NamedTuple, TypeVar
 
@@ -42,6 +42,7 @@ from ridgemesh.messaging.store.errors import DAMAGE_HINT
 from ridgemesh.messaging.store.errors import ConstraintError as ConstraintError
 from ridgemesh.messaging.store.errors import DamagedRowError as DamagedRowError
 from ridgemesh.messaging.store.versioned import merge_message
+from ridgemesh.messaging.track_report import TRACK_REPORT_TYPE, TrackReport
 
 PAGE_SIZE_DEFAULT = 100
 RECOVERY_COUNTER = "database_recoveries"
@@ -596,7 +597,10 @@ def _get_upper_bound(hash_prefix: bytes) -> bytes:
 
 def _encode_row_content(content: Content) -> dict[str, Any]:
     values = _encode_content(content)
-    if payload := get_payload(content):
+    payload = get_payload(content)
+    if isinstance(content, TrackReport):  # Its newest fix has the columns of a position.
+        payload = TypedPayload(TRACK_REPORT_TYPE, content.trail)
+    if payload:
         values |= {"payload_type": payload.payload_type}
         values |= {"payload": payload.data + compute_payload_checksum(payload.payload_type, payload.data)}
     text = values.get("text", "").encode()
@@ -607,7 +611,7 @@ def _encode_content(content: Content) -> dict[str, Any]:
     if isinstance(content, str):
         return {"text": content}
     if isinstance(content, Location):
-        return dict(zip(LOCATION_COLUMNS, astuple(content), strict=True))
+        return {name: getattr(content, name) for name in LOCATION_COLUMNS}
     if isinstance(content, Marker):
         return _encode_content(content.location) | {
             "notice_kind": content.kind,
@@ -631,9 +635,11 @@ def _encode_content(content: Content) -> dict[str, Any]:
 def parse_content(row: sqlite3.Row | dict[str, Any]) -> Content:
     location = None if row["lat"] is None else Location(*(row[name] for name in LOCATION_COLUMNS))
     text: str = row["text"]
-    if row["notice_kind"] is None:
-        return location or text
     data = (row["payload"] or b"")[:-PAYLOAD_CHECKSUM_BYTES]
+    if row["notice_kind"] is None:
+        if location and row["payload_type"] == TRACK_REPORT_TYPE:
+            return TrackReport(location.lat, location.lon, location.altitude_m, location.accuracy_m, data)
+        return location or text
     if row["notice_kind"] == "payload":
         return TypedPayload(row["payload_type"], data)
     if row["notice_kind"] == "answer":

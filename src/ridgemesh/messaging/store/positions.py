@@ -8,6 +8,8 @@ from ridgemesh.crypto.roster import Roster
 from ridgemesh.messaging.model import Location
 from ridgemesh.messaging.store.checksums import format_checked_columns
 from ridgemesh.messaging.store.messages import MessageStore, verify_row
+from ridgemesh.messaging.store.track_log import find_newest_fix
+from ridgemesh.messaging.store.tracks import list_received_points
 
 TRACK_POINT_COUNT_MAX = 10_000
 
@@ -80,11 +82,8 @@ def list_track(
     store: MessageStore, sender: bytes, *, since_s: float = 0, limit: int = TRACK_POINT_COUNT_MAX
 ) -> list[Position]:
     """Return the newest `limit` positions of `sender` from `since_s` on, oldest first."""
-    query = (
-        f"SELECT sender, {_POSITION_COLUMNS} FROM inbox WHERE sender = ? AND fix_order_key IS NOT NULL"
-        " AND fixed_at_s >= ? ORDER BY fix_order_key DESC, row_id DESC LIMIT ?"
-    )
-    return _select_positions(store, query, sender, since_s, limit)[::-1]
+    points = list_received_points(store, sender, since_s, limit)
+    return [Position(sender, point.location, point.time_s) for point in points]
 
 
 def find_newest_location(store: MessageStore, sender: bytes) -> Location | None:
@@ -98,7 +97,16 @@ def find_newest_location(store: MessageStore, sender: bytes) -> Location | None:
 
 
 def find_last_sent_fix(store: MessageStore) -> SentFix | None:
-    """Return the newest fix of itself that this device has sent. Its first outbox row has the fix's time."""
+    """Return the newest fix of itself that this device has sent, or has logged for a track report."""
+    sent, logged = find_last_outbox_fix(store), find_newest_fix(store)
+    fixes = [sent, logged and SentFix(logged.location, 0, logged.saved_at_s, logged.clock_offset_s)]
+    return max(
+        filter(None, fixes), key=lambda f: f.created_at_s - f.clock_offset_s - f.fix_age_s, default=None
+    )
+
+
+def find_last_outbox_fix(store: MessageStore) -> SentFix | None:
+    """Return the newest fix of this device in its outbox. Its first row has the fix's time."""
     rows = store.execute_statement(
         f"SELECT fix_age_s, created_at_s, clock_offset_s, {_SENT_COLUMNS} FROM outbox"
         " WHERE fix_order_key IS NOT NULL ORDER BY fix_order_key DESC, row_id LIMIT 1"

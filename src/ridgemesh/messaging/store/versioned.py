@@ -14,7 +14,7 @@ from ridgemesh.messaging.store.checksums import (
 from ridgemesh.messaging.store.errors import DamagedRowError
 from ridgemesh.messaging.versioned.codec import encode_records, parse_records
 from ridgemesh.messaging.versioned.core import VersionedRecord
-from ridgemesh.messaging.versioned.kinds import OWN_KEY, RecordKind
+from ridgemesh.messaging.versioned.kinds import LOCAL_KINDS, OWN_KEY, RecordKind
 from ridgemesh.messaging.versioned.notices import list_records
 
 OWN_REPLICA = b""
@@ -78,10 +78,17 @@ def merge_record(store: SqlStore, record: VersionedRecord, holder: bytes = OWN_R
             store.execute_statement("INSERT INTO records VALUES (?, ?, ?, ?, NULL)", *values, body)
 
 
+def delete_record(store: SqlStore, kind: int, key: bytes) -> None:
+    """Only for a kind that is never sent, because any later merge would restore the record."""
+    store.execute_statement(f"DELETE FROM records WHERE {_SELECTION}", kind, OWN_REPLICA, key)
+
+
 def merge_message(store: SqlStore, message: InboxMessage | OutboxMessage) -> None:
     """Merge the records in `message`. Call it in the transaction that saves the message or its proof."""
     for record in list_records(message.content):
         is_alert = record.kind == RecordKind.ALERT
+        if record.kind in LOCAL_KINDS:
+            continue
         if record.kind == RecordKind.MARKER:  # Only a party that has a marker knows its id.
             merge_record(store, record)
         elif isinstance(message, InboxMessage):

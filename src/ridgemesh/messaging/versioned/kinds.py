@@ -12,6 +12,11 @@ class RecordKind(IntEnum):
     ALERT = 3  # By the notice id of an SOS.
     INCIDENT = 4  # By a random id.
     MARKER = 5  # By its id. Its content never changes, and stays in its message.
+    LOGGED_FIX = 6  # A fix of this device's track, as the key. It is never sent.
+    NEWEST_FIX = 7  # The newest such fix, under an empty key. It is never sent.
+
+
+LOCAL_KINDS = RecordKind.LOGGED_FIX, RecordKind.NEWEST_FIX
 
 
 class MemberField(IntEnum):

@@ -1,0 +1,130 @@
+"""Simulate a district in which every handheld walks and reports its track to `command`, beside texts.
+
+Usage: PYTHONPATH=tests python benchmarks/tracks.py [--frequencies 8] [--interval 270] SEED...
+
+A position's age is that of the newest fix at the first coordinator, sampled every 10 s for every handheld.
+With --check, the walks then end, and every coordinator must get every fix within 5 m.
+"""
+
+import math
+import time
+from concurrent.futures import ProcessPoolExecutor
+from functools import partial
+from random import Random
+from statistics import quantiles
+
+import click
+from support.tracks import Walker, ignore_track_events
+
+from ridgemesh.crypto.roster import Role
+from ridgemesh.messaging.model import InboxMessage, Location
+from ridgemesh.messaging.store.messages import MessageStore
+from ridgemesh.messaging.store.tracks import list_received_points
+from ridgemesh.node.config import NodeConfig
+from ridgemesh.testbed.scenario.generator import GeneratorOptions, apply_conditions, generate_scenario
+from ridgemesh.testbed.scenario.model import parse_scenario
+from ridgemesh.testbed.sim.simulator import Simulator
+
+TEXT_SHARE = 1 - 0.58 / 1.12  # Of the generator's load.
+FRESH_AGE_S = 300
+SAMPLE_INTERVAL_S = 10
+START_SPREAD_S = 900
+CHECK_DRAIN_S = 3600
+
+
+def create_walk(random, lat, lon):
+    """Return a function that gives the next fix: 30 s on, at up to 1.2 m/s, with 3 m of noise."""
+    heading, speed = random.uniform(0, math.tau), 0.0
+
+    def locate(time_s):
+        nonlocal lat, lon, heading, speed
+        if random.random() < 0.1:
+            speed = random.uniform(0.4, 1.2) * (random.random() < 0.8)
+        heading += random.gauss(0, 0.5)
+        east_scale = 1 / math.cos(math.radians(lat))
+        lat += 30 * speed * math.cos(heading) / 111_200
+        lon += 30 * speed * math.sin(heading) / 111_200 * east_scale
+        noise = [random.gauss(0, 3) / 111_200 for _ in range(2)]
+        return Location(lat + noise[0], lon + noise[1] * east_scale, 1500, random.randint(3, 15))
+
+    return locate
+
+
+def simulate_district(seed, interval_s, text_load, should_check, **settings):
+    options = GeneratorOptions(
+        seed=seed, load=round(text_load / TEXT_SHARE), field=True, command=True, drain=150, **settings
+    )
+    document = generate_scenario(options)
+    document["events"] = [event for event in document["events"] if "location" not in event]
+    document["backbone"] = document["backbone"] | {"announces_per_s": 1}
+    simulator, random = Simulator(parse_scenario(apply_conditions(document, options))), Random(seed)
+    scheduler, walkers = simulator.scheduler, []
+    coordinators = [simulator.hosts[name] for name in simulator.scenario.get_names(Role.COORDINATOR)]
+    for node in document["nodes"]:
+        if node["role"] == "handheld" and interval_s:
+            locate = create_walk(Random(random.random()), node["lat"], node["lon"])
+            delay_s = options.warmup - 1500 + random.uniform(0, START_SPREAD_S)
+            walkers.append(
+                Walker(simulator, simulator.hosts[node["name"]], interval_s, locate, delay_s=delay_s)
+            )
+    fix_times_s, ages_s = dict.fromkeys((walker.address for walker in walkers), 0), []
+
+    def record_event(name, event):
+        if name == coordinators[0].name and isinstance(message := event.message, InboxMessage):
+            fix_times_s[message.sender] = max(fix_times_s[message.sender], message.created_at_s)
+
+    ignore_track_events(simulator, record_event)
+    for at_s in range(options.warmup, options.warmup + options.duration, SAMPLE_INTERVAL_S):
+        scheduler.run_until(at_s)
+        ages_s += (coordinators[0].get_utc_s() - time_s for time_s in fix_times_s.values())
+    report = simulator.run_scenario()
+    text_count = report["messages"]["measured"]
+    line = f"seed {seed}: {text_count} texts, {report['on_time_share']:.2%} on time"
+    if ages_s:
+        percentiles_s = quantiles(ages_s, n=100)
+        fresh_share = sum(age_s < FRESH_AGE_S for age_s in ages_s) / len(ages_s)
+        line += f"; positions under {FRESH_AGE_S} s {fresh_share:.2%}"
+        line += ", age p50/p90/p99 " + "/".join(
+            f"{min(percentiles_s[n - 1], 9999):.0f}" for n in (50, 90, 99)
+        )
+    if should_check:
+        for walker in walkers:
+            walker.has_fix = False
+        scheduler.run_until(scheduler.now_s + CHECK_DRAIN_S)
+        missing_count = sum(
+            len(
+                walker.list_missing_fixes(
+                    list_received_points(MessageStore(host.database), walker.address, 0)
+                )
+            )
+            for host in coordinators
+            for walker in walkers
+        )
+        line += (
+            f"; {missing_count} of {len(coordinators)} x {sum(len(w.fixes) for w in walkers)} fixes missing"
+        )
+    return f"{line}; {len(report['violations'])} violations; {time.process_time():.0f} CPU s"
+
+
+@click.command(help=__doc__)
+@click.argument("seeds", type=int, nargs=-1, required=True)
+@click.option("--interval", "interval_s", type=float, default=NodeConfig(Role.HANDHELD).report_interval_s)
+@click.option("--texts", "text_load", default=1500, help="Per hour.")
+@click.option("--check", "should_check", is_flag=True)
+@click.option("--jobs", "job_count", default=2)
+@click.option("--frequencies", default=1)
+@click.option("--given-plan", is_flag=True)
+@click.option("--handhelds", default=600)
+@click.option("--relays", default=40)
+@click.option("--gateways", default=12)
+@click.option("--coordinators", default=2)
+@click.option("--warmup", type=click.IntRange(1500), default=1800)
+@click.option("--duration", default=1800)
+def main(seeds, job_count, **settings):
+    with ProcessPoolExecutor(job_count, max_tasks_per_child=1) as pool:
+        for line in pool.map(partial(simulate_district, **settings), seeds):
+            click.echo(line)
+
+
+if __name__ == "__main__":
+    main()

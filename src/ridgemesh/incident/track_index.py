@@ -1,0 +1,130 @@
+"""Every member's recent track in memory, so that a map fetches and a coverage reads only what has changed."""
+
+from array import array
+from bisect import bisect_right
+from collections import defaultdict
+from collections.abc import Iterable, Iterator
+from itertools import chain, takewhile
+from typing import NamedTuple
+
+from ridgemesh.messaging.store import tracks
+from ridgemesh.messaging.store.messages import MessageStore
+from ridgemesh.messaging.store.tracks import ReportSummary
+from ridgemesh.messaging.track_lines import GAP_S, TrackClock
+from ridgemesh.messaging.track_report import FIX_INTERVAL_S, TrackFix
+
+HOUR_S = 3600
+RETENTION_S = 72 * HOUR_S
+UNITS_PER_DEGREE = 100_000
+
+_ROW_COUNT_PER_STEP = 1000
+
+
+class TrackChunk(NamedTuple):
+    """One member's fixes in the hour from Unix time `start_s`, and those that continue its last line."""
+
+    address: bytes
+    start_s: int
+    version: int
+    values: "array[int]"  # For each fix: the seconds from `start_s`, and its latitude and longitude in units.
+
+    def generate_lines(self) -> Iterator["array[int]"]:
+        """Yield the `values` of each part between two gaps that has more than one fix."""
+        times_s, start = self.values[::3], 0
+        for index in range(1, len(times_s) + 1):
+            if index == len(times_s) or times_s[index] - times_s[index - 1] > GAP_S:
+                if index - start > 1:
+                    yield self.values[3 * start : 3 * index]
+                start = index
+
+
+class TrackIndex:
+    """Follows the inbox, and reads its older rows newest first. A changed chunk gets the next `version`."""
+
+    def __init__(self, store: MessageStore, own_address: bytes) -> None:
+        self.version = 0
+        self._store = store
+        self._own_address = own_address
+        self._chunks: dict[tuple[bytes, int], TrackChunk] = {}  # In order of version.
+        self._clocks: defaultdict[bytes, TrackClock] = defaultdict(TrackClock)
+        # Of each sender's last decoded report: its size, and the times of its fixes by the sender's clock.
+        self._decoded: dict[bytes, tuple[int, list[float]]] = {}
+        self._newest_row_id = self._unread_row_id = tracks.get_last_inbox_row_id(store)
+        self._own_since_s = self._pruned_at_s = 0.0
+
+    def read_rows(self, utc_s: float) -> bool:
+        """Index a bounded number of rows, and return whether any remain."""
+        since_s, last_row_id = utc_s - RETENTION_S, tracks.get_last_inbox_row_id(self._store)
+        if abs(utc_s - self._pruned_at_s) > HOUR_S:
+            self._chunks = {key: c for key, c in self._chunks.items() if c.start_s + HOUR_S > since_s}
+            self._pruned_at_s, self._own_since_s = utc_s, since_s
+        if self._newest_row_id < last_row_id:
+            end_row_id = min(last_row_id, self._newest_row_id + _ROW_COUNT_PER_STEP)
+            self._add_reports(
+                tracks.list_report_summaries(self._store, self._newest_row_id, end_row_id, since_s)
+            )
+            self._newest_row_id = end_row_id
+        elif self._unread_row_id:
+            start_row_id = max(0, self._unread_row_id - _ROW_COUNT_PER_STEP)
+            self._add_reports(
+                tracks.list_report_summaries(self._store, start_row_id, self._unread_row_id, since_s)
+            )
+            self._unread_row_id = start_row_id
+        if self._newest_row_id < last_row_id or self._unread_row_id:
+            return True
+        if points := tracks.list_own_points(self._store, self._own_since_s):
+            self._add_fixes(self._own_address, (TrackFix(int(p.time_s), p.lat, p.lon) for p in points))
+            self._own_since_s = min(points[-1].time_s, utc_s)
+        return False
+
+    def list_chunks(self, after_version: int) -> list[TrackChunk]:
+        """Return the chunks that have changed since `after_version`, in order of version."""
+        return list(takewhile(lambda chunk: chunk.version > after_version, reversed(self._chunks.values())))[
+            ::-1
+        ]
+
+    def _add_reports(self, summaries: list[ReportSummary]) -> None:
+        fixes_by_sender: defaultdict[bytes, list[TrackFix]] = defaultdict(list)
+        decoded: dict[
+            bytes, tuple[int, list[float]]
+        ] = {}  # It counts only once the fixes are in their chunks.
+        for row_id, sender, time_s, size_bytes in summaries:
+            if not _is_repeated(
+                time_s, size_bytes, *decoded.get(sender) or self._decoded.get(sender, (0, []))
+            ):
+                fixes = self._clocks[sender].list_fixes(tracks.read_report(self._store, row_id))
+                fixes_by_sender[sender] += fixes
+                offset_s = time_s - fixes[0].time_s
+                decoded[sender] = size_bytes, [fix.time_s + offset_s for fix in reversed(fixes)]
+        for sender, fixes in fixes_by_sender.items():
+            self._add_fixes(sender, fixes)
+        self._decoded |= decoded
+
+    def _add_fixes(self, address: bytes, fixes: Iterable[TrackFix]) -> None:
+        rows_by_hour: defaultdict[int, dict[int, tuple[int, ...]]] = defaultdict(dict)
+        for time_s, lat, lon in fixes:
+            hour, second = divmod(time_s, HOUR_S)
+            row = rows_by_hour[hour][second] = (
+                second,
+                round(lat * UNITS_PER_DEGREE),
+                round(lon * UNITS_PER_DEGREE),
+            )
+            if second <= GAP_S:
+                rows_by_hour[hour - 1][second + HOUR_S] = second + HOUR_S, *row[1:]
+        for hour, rows in rows_by_hour.items():
+            key = address, hour * HOUR_S
+            values = self._chunks[key].values if key in self._chunks else array("i")
+            rows.update(
+                zip(values[::3], zip(values[::3], values[1::3], values[2::3], strict=True), strict=True)
+            )
+            if 3 * len(rows) > len(values):
+                self.version += 1
+                self._chunks.pop(key, None)
+                self._chunks[key] = TrackChunk(*key, self.version, array("i", chain(*sorted(rows.values()))))
+
+
+def _is_repeated(time_s: float, size_bytes: int, decoded_bytes: int, decoded_times_s: list[float]) -> bool:
+    """Return whether a report is an interim one within the decoded cumulative report. Most rows are."""
+    index = bisect_right(decoded_times_s, time_s)
+    is_within = 0 < index < len(decoded_times_s) and time_s - decoded_times_s[index - 1] < FIX_INTERVAL_S
+    return is_within and size_bytes < decoded_bytes

@@ -1,0 +1,68 @@
+"""A simulated handheld that walks, and feeds its fixes to the daemon's reporter."""
+
+import math
+from types import SimpleNamespace
+
+from ridgemesh.daemon.api.mailbox import Mailbox
+from ridgemesh.daemon.position_reports import PositionReporter
+from ridgemesh.messaging.model import Location
+from ridgemesh.messaging.track_report import FIX_ERROR_M_MAX, TrackFix, TrackReport
+
+
+def ignore_track_events(simulator, handle_event=lambda name, event: None):
+    """The scenario has no event for a track report, so the checker would take it for a forged message."""
+    recorder = simulator.runner.recorder
+    record_event = recorder.record_message_event
+
+    def route_event(name, event):
+        (handle_event if isinstance(event.message.content, TrackReport) else record_event)(name, event)
+
+    recorder.record_message_event = route_event
+
+
+def locate_walker(time_s):
+    return Location(46.5 + 0.01 * math.sin(time_s / 1500), 7.8 + 0.01 * math.cos(time_s / 2100), 2000, 5)
+
+
+class Walker:
+    """Offers a fix every 30 s while `has_fix`, and keeps each in `fixes`."""
+
+    def __init__(self, simulator, host, interval_s, locate=locate_walker, recipient="command", delay_s=0):
+        self.fixes, self.has_fix, self.address = [], True, host.address
+        self._scheduler, self._host, self._locate = simulator.scheduler, host, locate
+        self._settings, self._node = (recipient, interval_s), None
+        self._scheduler.call_at(self._scheduler.now_s + delay_s, self._offer_fix, None)
+
+    def list_missing_fixes(self, points):
+        """Return the fixes that `points` lack, or have with a greater error than is stated."""
+        points = {point.time_s: point for point in points}
+
+        def is_present(fix):
+            point = points.get(fix.time_s)
+            east = point and (point.lon - fix.lon) * math.cos(math.radians(fix.lat))
+            return point and 111_200 * math.hypot(point.lat - fix.lat, east) <= FIX_ERROR_M_MAX
+
+        return [fix for fix in self.fixes if not is_present(fix)]
+
+    def _offer_fix(self, time_s):
+        host = self._host
+        time_s = time_s or round(host.get_utc_s()) - 2
+        self._scheduler.call_at(self._scheduler.now_s + 30, self._offer_fix, time_s + 30)
+        if host.node is None or not self.has_fix:
+            return
+        if host.node is not self._node:
+            self._node, self._reporter = host.node, self._create_reporter(host.node)
+        location = self._locate(time_s)
+        self.fixes.append(TrackFix(time_s, location.lat, location.lon))
+        self._reporter.offer_fix(location, time_s, time_s, is_fix_current=True)
+
+    def _create_reporter(self, node):
+        driver = SimpleNamespace(get_time_s=lambda: self._host.now_s, poll_node=self._host.schedule_timer)
+        mailbox = Mailbox(node, driver, node.messenger.context.roster, None)
+        return PositionReporter(
+            *self._settings,
+            mailbox.send_position_report,
+            lambda: node.radio.congestion_level,
+            1800,
+            mailbox.log_position,
+        )
