@@ -173,3 +173,28 @@ At 2,000/h, the median of the seeds 7001-7012 has 0.75% late, against 0.99% befo
 
 **This is no bound.** The host cannot make the firmware transmit. Seed 7012 at 8,000/h had a wait of 100 s, and reports have occurred from 126 s on.
 The cell of 250 still has a gap of 170 s between its gateway's frames at power-on, before any traffic.
+
+## The resulting limits
+
+| Unconfirmed frames | 3 | 4 | 5 | 6 | 7 | 8 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Age of the oldest before the next is written, at 1 kbit/s | 0.1 s | 1 s | 6 s | 18 s | 43 s | 90 s |
+| The same at a gateway, from congestion level 4 | 2.5 s | 10 s | 23 s | 40 s | 63 s | 90 s |
+| The same at a relay or handheld, from congestion level 4 | 8 s | 33 s | 75 s | 133 s | 208 s | 300 s |
+
+The node flushes a TNC before those 90 s end, so its queue of 8 frames does not overflow. That was tested only on the modem model. A gateway that gets no answer still sends 8 frames in that time.
+Under congestion the other nodes wait longer, which leaves the channel to the gateway's replies. An emergency follows the first row at any level.
+Proofs and beacons get no acknowledgement, so a relay that nears a limit asks its handhelds for one. They add it to frames that they send anyway.
+The frames of a roster update get none either, so each request or response for a node confirms its oldest one.
+
+An RNode needs seconds of idle channel before it transmits, so busy neighbors can starve it. A district with RNodes therefore backs off earlier,
+up to congestion level 6.5 for routine packets, and joins up to 210 bytes of packets in a frame instead of 140.
+Its handhelds and relays also defer all routine frames, acknowledgements included, while earlier ones are unconfirmed:
+
+| Node | Defers from | Age of the oldest unconfirmed frame before the next is written | Longest delay |
+| --- | --- | --- | --- |
+| Handheld | its own congestion level 2 | 8 s with three frames, 33 s with four, 75 s with five | 600 s |
+| Relay | level 4 of a gateway in range, or that gateway's full queue | 8 s with one frame, 33 s with two, 75 s with three | 40 s |
+
+These ages grow tenfold over the next 1.3 levels. A confirmation or a lower level shortens the delay at once, and an emergency is not deferred.
+A gateway at level 2.5 or more that misses 40% of its strong neighbors' frames adds one level with each frame, while three others of the last 60 s are unconfirmed.

@@ -81,3 +81,24 @@ At 1,000 messages/h, the doubling backoff gave 98% and 97%.
 The `rnode` and `plain` cases of the unplugging test once failed after an earlier case had used the same hub and keys, which suggested that wiped nodes cannot
 return to a hub with old paths. However, each case's coordinator kept running until the module ended, so up to four processes held one key. Each
 coordinator now stops with its test, and the cases share one hub again: 8 of 8 runs passed. The failure did not recur in one run with the clones either, so they are only the likely cause.
+
+## What the drivers rely on
+
+| | `meshcore` | `rnode` |
+| --- | --- | --- |
+| Oldest firmware | 1.19.0 (protocol version 2) | 1.52 |
+| Longest frame | 255 bytes | 508 bytes, in two packets above 254 |
+| Channel access | The node sets the persistence, and a transmit delay of 0. | The firmware waits 0.2 to 5.9 s at the setting above, longer the more it has sent. |
+| End of a frame | reported | estimated by the node |
+| What the set-up can verify | The modulation, by the airtime that the board computes. Frequency and power are only echoed. | Nothing: all settings are only echoed. The node switches the radio off first, so that a board in TNC mode applies them. |
+| Another bandwidth in a stored configuration | The modem is not used. | It is rounded up, as in the firmware. |
+| After a restart of the board | The node reads the settings before each frame and every 5 s, and restores them. | The node configures the board again if its radio is off, which it asks every 5 s, or after a report of a reset, an error or another setting. |
+| Reconnection | After 15 s without an answer. After 3 failed transmissions in a row, the node also reboots the board. | After about 150 s without an answer |
+| In `status`, under `daemon` | `modem_battery_voltage_v`, read each minute; `modem_failed_frame_count`; `modem_output_overflow_count`, for output that the board dropped | `modem_battery_percent`; `modem_airtime_percent` of the last hour |
+
+A MeshCore board with an SX127x receives nothing until its next AGC reset, which the set-up schedules for 4 s later.
+An RNode that was saved in TNC mode restarts with its radio on and its saved settings, which the node notices only by the reset report. Save it in normal mode.
+
+An RNode can hold frames for over the 60 s that the duty cycle's limit assumes, so the node also gives the limit to its firmware. A reconnection can clear the firmware's history, so the node lowers that limit by the lost airtime, which ages out over an hour.
+
+The models omit MeshCore's AGC reset, every 32 s on an idle modem, and the 4 s after its set-up in which an SX127x receives nothing.

@@ -23,3 +23,13 @@ the sender's time, so "take the maximum" converges without a master and carrier-
 
 The first draft sealed a challenge under the candidate timebase, which needed candidate state that replayed
 beacons could displace. An untimed solicitation needs none, and doubles as parent discovery.
+
+## How nodes change their timebase
+
+For up to 400 s after a change of timebase, beacons carry a *handover nonce*, so that the neighbors follow without asking. It is the 4-byte BLAKE2s of the previous id and that timebase's time div 16 s.
+
+A handheld without a working relay accepts any beacon's timebase. A recording can then mislead it, but only until its frames go unacknowledged.
+A handheld whose relays work but lack an uplink joins another timebase only from a beacon that echoes its nonce.
+
+A handheld without a relay agrees on a timebase with another handheld when it has a packet for that one, or hears a packet for itself that it cannot verify.
+It names the other as the target of a solicitation, and the other echoes the nonce in a beacon. Its root is the sender's relay, whose timebase then wins, or 0.
