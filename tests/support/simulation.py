@@ -69,10 +69,12 @@ def create_scenario_document(
     }
 
 
-def create_simulation(seed=1, *, startup_s=120, is_plain_tnc=False, node_factory=create_node, **options):
+def create_simulation(
+    seed=1, *, startup_s=120, is_plain_tnc=False, node_factory=create_node, certified_names=None, **options
+):
     """Return a district, described as for `create_scenario_document`, that has run for `startup_s`."""
     scenario = parse_scenario(create_scenario_document(seed, **options))
-    simulation = Simulation(scenario, is_plain_tnc, node_factory)
+    simulation = Simulation(scenario, is_plain_tnc, node_factory, certified_names)
     simulation.advance_time(startup_s)
     return simulation
 
@@ -113,10 +115,10 @@ class NodeHandle:
 
 
 class Simulation(Simulator):
-    def __init__(self, scenario, is_plain_tnc=False, node_factory=create_node):
+    def __init__(self, scenario, is_plain_tnc=False, node_factory=create_node, certified_names=None):
         self._trace_file = io.StringIO()
         self._event_indices = count(len(scenario.events))
-        super().__init__(scenario, self._trace_file, is_plain_tnc, node_factory)
+        super().__init__(scenario, self._trace_file, is_plain_tnc, node_factory, certified_names)
         self.nodes = {name: NodeHandle(self, host) for name, host in self.hosts.items()}
         self.handhelds, self.relays, self.gateways, self.coordinators, self.outsiders = (
             [self.nodes[name] for name in scenario.get_names(role)] for role in Role

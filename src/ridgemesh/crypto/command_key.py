@@ -56,11 +56,15 @@ def create_command_key_records(
 
 
 def unwrap_command_keys(
-    identity: Identity, short_address: int, authority_public_key: bytes, records: Iterable[CommandKeyRecord]
+    identity: Identity,
+    short_address: int,
+    authority_public_key: bytes,
+    records: Iterable[CommandKeyRecord],
+    generation_count: int = ACCEPTED_GENERATION_COUNT,
 ) -> list[X25519PrivateKey]:
-    """Return the accepted private keys of the coordinator at `short_address`, newest first."""
+    """Return the newest private keys of the coordinator at `short_address`, newest first."""
     seeds = unwrap_command_seeds(identity, short_address, authority_public_key, records)
-    return list(map(_derive_private_key, seeds[:ACCEPTED_GENERATION_COUNT]))
+    return list(map(_derive_private_key, seeds[:generation_count]))
 
 
 def unwrap_command_seeds(

@@ -12,6 +12,7 @@ from ridgemesh.core.errors import InputError
 from ridgemesh.core.result_cache import cache_in_simulation
 from ridgemesh.core.sizes import ADDRESS_BYTES, SIGNATURE_BYTES
 from ridgemesh.crypto.command_key import (
+    ACCEPTED_GENERATION_COUNT,
     COMMAND_KEY_RECORD_BYTES,
     CommandKeyRecord,
     parse_command_key_record,
@@ -164,6 +165,18 @@ class Roster:
         member = self.read_record(short_address)
         return None if member.is_revoked else member
 
+    def has_record(self, short_address: int) -> bool:
+        """Return whether `read_record` knows `short_address`."""
+        return 0 < short_address <= self._member_count
+
+    def may_share_team(self, short_address: int, teammate: int) -> bool:
+        member, other = self.get_member(short_address), self.get_member(teammate)
+        return member is not None and other is not None and member.team == other.team
+
+    def request_call_sign(self, call_sign: str) -> bool:
+        """Return whether the node will ask the district for the member with the unknown `call_sign`."""
+        return False
+
     def get_call_sign(self, short_address: int) -> str | None:
         member = self.get_member(short_address)
         return member.call_sign if member else None
@@ -196,10 +209,10 @@ class Roster:
         short_address = self._find_short_address(address)
         return self.read_record(short_address) if short_address else None
 
-    def list_call_signs(self) -> list[str]:
-        """Return the call sign of every record, in short address order."""
+    def enumerate_call_signs(self) -> Iterator[tuple[int, str]]:
+        """Return the short address and the call sign of every record, in ascending order."""
         records = CALL_SIGN_FIELD.iter_unpack(self._data[ROSTER_HEADER.size : self.index_offset])
-        return [call_sign.rstrip(b"\0").decode() for (call_sign,) in records]
+        return enumerate([call_sign.rstrip(b"\0").decode() for (call_sign,) in records], 1)
 
     def is_revoked(self, address: bytes) -> bool:
         short_address = self._find_short_address(address)
@@ -240,6 +253,10 @@ class Roster:
 
     def list_command_keys(self) -> list[CommandKeyRecord]:
         return list(map(parse_command_key_record, self.read_command_keys()))
+
+    def count_accepted_generations(self) -> int:
+        """Return how many of the newest command keys a coordinator accepts."""
+        return ACCEPTED_GENERATION_COUNT
 
     def get_signature(self, number: int) -> bytes:
         """Return the signature of roster `number` of this history, or no bytes if the log lacks it."""

@@ -101,8 +101,8 @@ def _list_lost_files(backup: NodeLayout, layout: NodeLayout) -> list[Path]:
             read_file(path)
         except InputError:
             paths.append(path)
-    if not layout.announces.exists():
-        paths.append(layout.announces)
+    optional_paths = layout.announces, layout.admission, layout.guests, layout.register
+    paths += [path for path in optional_paths if not path.exists()]
     return [path for path in paths if (backup.directory / path.name).exists()]
 
 

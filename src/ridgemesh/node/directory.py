@@ -28,7 +28,8 @@ from ridgemesh.node.files import (
 )
 from ridgemesh.node.key_files import format_key, read_key_file
 from ridgemesh.node.layout import NodeLayout
-from ridgemesh.node.membership import Membership
+from ridgemesh.node.membership import Membership, are_certificates_enabled
+from ridgemesh.node.register_file import load_certified_roster
 from ridgemesh.node.spare_roster import SpareRosterFiles
 
 _DISTRICT_KEY = struct.Struct(">32sHH")  # key, its epoch, oldest accepted epoch
@@ -43,6 +44,7 @@ class DistrictCredentials:
     roster: bytes = field(repr=False)
     group_secret: bytes = field(repr=False)
     key_epoch: int = 0
+    snapshot: bytes = field(default=b"", repr=False)  # Only in a district with certificates.
 
 
 @dataclass(frozen=True, slots=True)
@@ -78,6 +80,7 @@ class _DirectoryStore:
 
     layout: NodeLayout
     spare_files: SpareRosterFiles
+    is_roster_frozen: bool = False
 
     def save_roster(self, data: bytes) -> mmap.mmap:
         with convert_storage_errors(f"write {self.layout.roster}"):
@@ -85,6 +88,8 @@ class _DirectoryStore:
             return _map_file(self.layout.roster)
 
     def reserve_roster_space(self) -> None:
+        if self.is_roster_frozen:
+            return
         with convert_storage_errors(f"reserve space in {self.layout.state_directory}"):
             self.layout.state_directory.mkdir(mode=0o700, exist_ok=True)
             self.spare_files.reserve_space(self.layout.roster.stat().st_size)
@@ -123,6 +128,8 @@ def format_node_files(
             layout.authority_key: format_key("authority", credentials.authority_public_key).encode(),
             layout.roster: credentials.roster,
         }
+        if credentials.snapshot:
+            contents[layout.admission] = credentials.snapshot
         if config.role in ENDPOINT_ROLES:
             contents[layout.group_secret] = format_key("group", credentials.group_secret).encode()
     return contents
@@ -172,6 +179,8 @@ def replace_credentials(node: ProvisionedNode, credentials: DistrictCredentials)
     layout = node.layout
     with lock_directory(layout.directory), convert_storage_errors(f"write to {layout.directory}"):
         write_private_file(layout.roster, credentials.roster)
+        if credentials.snapshot:
+            write_private_file(layout.admission, credentials.snapshot)
         write_private_file(layout.district_key, _format_provisioned_key(credentials))
 
 
@@ -214,6 +223,9 @@ def load_node(directory: Path, checks_modes: bool = True) -> ProvisionedNode:
 def _load_membership(layout: NodeLayout, role: Role, identity: Identity, checks_modes: bool) -> Membership:
     authority_public_key = read_key_file(layout.authority_key, "authority", is_secret=False)
     roster = load_roster(layout.roster, authority_public_key)
+    has_certificates = are_certificates_enabled() or layout.register.exists() or layout.admission.exists()
+    if has_certificates:
+        roster = load_certified_roster(layout, roster, role, identity.address)
     member = roster.find_member(identity.address)
     if member is None:
         raise InputError(f"{layout.roster}: address {identity.address.hex()} is not listed or is revoked")
@@ -238,7 +250,7 @@ def _load_membership(layout: NodeLayout, role: Role, identity: Identity, checks_
         group_secret,
         key_epoch,
         min(base_epoch, key_epoch),
-        _DirectoryStore(layout, SpareRosterFiles(layout.state_directory)),
+        _DirectoryStore(layout, SpareRosterFiles(layout.state_directory), has_certificates),
         is_key_age_known=base_epoch != UNKNOWN_EPOCH,
         key_ages=tuple(item for item in key_ages if item[0] <= key_epoch),
         # An early key or a restored roster: the revocations before the key are unknown.

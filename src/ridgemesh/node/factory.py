@@ -1,5 +1,6 @@
 """Construction of a node by role. Each process imports only the layers that its role uses."""
 
+from ridgemesh.crypto.certified_roster import CertifiedRoster
 from ridgemesh.crypto.roster import Role
 from ridgemesh.node.base import Node
 from ridgemesh.node.context import NodeContext
@@ -7,6 +8,10 @@ from ridgemesh.node.context import NodeContext
 
 def create_node(context: NodeContext, now_s: float) -> Node:
     """Boot a node. It may call its ports before this function returns."""
+    if isinstance(context.roster, CertifiedRoster):
+        from ridgemesh.node.certificates.factory import create_certified_node
+
+        return create_certified_node(context, now_s)
     match context.role:
         case Role.RELAY:
             from ridgemesh.node.relay import RelayNode

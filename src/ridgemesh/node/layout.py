@@ -17,6 +17,8 @@ class NodeLayout:
         self.group_secret = directory / "group.key"
         self.authority_key = directory / "authority.pub"
         self.roster = directory / "roster.bin"
+        self.admission = directory / "certificates.bin"  # Optional: those that existed at provisioning.
+        self.guests = directory / "guests.bin"  # Optional: a coordinator's delegation, and its guests.
         self.announces = directory / "announces.bin"  # Optional, on a gateway.
         self.console_certificate = directory / "console.pem"  # Optional, for HTTPS.
         self.api_token = directory / "api.token"
@@ -24,6 +26,7 @@ class NodeLayout:
         self.api_port = directory / "api.port"
         self.key_ages = directory / "district.ages"
         self.revocation = directory / "revocation.bin"
+        self.register = directory / "members.bin"
         self.state_directory = directory / "state"
         self.database = self.state_directory / "messages.sqlite"
         self.flash = self.state_directory / "flash.bin"

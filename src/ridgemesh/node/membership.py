@@ -1,6 +1,7 @@
 """A member's roster and district keys."""
 
 import hmac
+import os
 from dataclasses import dataclass, field
 from mmap import mmap
 from typing import Protocol
@@ -9,6 +10,16 @@ from ridgemesh.crypto.key_chain import KeyAges, derive_earlier_key
 from ridgemesh.crypto.roster import Roster
 
 _RECENT_EPOCH_COUNT = 3
+
+
+def are_certificates_enabled() -> bool:
+    """Return whether `RIDGEMESH_CERTIFICATES=1` replaces the serial roster by journal/certificates.md.
+
+    An addition then needs no update of any radio, and a revocation waits for no addition. It is off until the
+    cases that journal/certificates.md lists work too. Set it for the authority and all nodes, or for none.
+    A directory that has used it keeps it, because the frozen roster lacks the later revocations.
+    """
+    return os.environ.get("RIDGEMESH_CERTIFICATES") == "1"
 
 
 class MembershipStore(Protocol):

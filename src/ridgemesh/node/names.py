@@ -45,8 +45,10 @@ def resolve_address(name: str, roster: Roster | None) -> bytes:
                     f"{name!r:.80} has no address: the roster's coordinators are absent or revoked"
                 )
             return COMMAND_RECIPIENT
-        similar = _list_similar_names(name, roster.list_call_signs() if roster else [])
+        similar = _list_similar_names(name, [*dict(roster.enumerate_call_signs()).values()] if roster else [])
         hint = f"; similar call signs: {', '.join(similar)}" if similar else ""
+        if roster and roster.request_call_sign(name):
+            hint += "; if that member is new, try again in a minute, because this device now asks for it"
         raise InputError(f"{name!r:.80} is not a known call sign or a 32-digit hexadecimal address{hint}")
     return matches[0].address
 
@@ -86,7 +88,7 @@ def _list_devices(call_sign: str, roster: Roster) -> list[Member]:
     normalized = normalize_name(call_sign)
     return [
         roster.read_record(short_address)
-        for short_address, spelling in enumerate(roster.list_call_signs(), 1)
+        for short_address, spelling in roster.enumerate_call_signs()
         if normalize_name(spelling) == normalized
     ]
 

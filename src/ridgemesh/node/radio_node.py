@@ -17,6 +17,8 @@ from ridgemesh.radio.routing.peers import PeerPort
 class RadioNode(Node):
     """A subclass assigns the result of `_create_radio` to `radio` in its constructor."""
 
+    UPDATER_TYPE = MembershipUpdater
+
     updater: MembershipUpdater
     radio: RadioNetwork
 
@@ -24,7 +26,7 @@ class RadioNode(Node):
         assert context.membership is not None and context.modem is not None
         self.context = context
         self.arena = Arena(context.state_budget_bytes)
-        self.updater = MembershipUpdater(context, self.arena, self, now_s)
+        self.updater = self.UPDATER_TYPE(context, self.arena, self, now_s)
         self._roster = context.membership.roster
         self._short_address = context.membership.short_address
         self._health = HealthSampler(context.modem, now_s)

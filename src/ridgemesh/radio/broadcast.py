@@ -38,8 +38,7 @@ def encode_broadcast_header(group: int) -> bytes:
 def is_in_group(roster: Roster, short_address: int, payload: bytes) -> bool:
     """Return whether the broadcast `payload` addresses the member at `short_address`."""
     group = int.from_bytes(payload[:BROADCAST_HEADER_BYTES])
-    member, teammate = roster.get_member(short_address), roster.get_member(group or short_address)
-    return member is not None and teammate is not None and member.team == teammate.team
+    return roster.may_share_team(short_address, group or short_address)
 
 
 class CellBroadcaster:

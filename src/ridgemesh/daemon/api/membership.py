@@ -21,6 +21,7 @@ def register_membership_routes(server: HttpServer, driver: NodeDriver) -> None:
             "update": updater.apply_update,
             "key": updater.apply_authority_grant,
             "abandonment": updater.apply_abandonment,
+            "snapshot": updater.apply_snapshot,
         }[item]
         data = parse_hexadecimal("hex", parse_body(request, MembershipRequest)["hex"])
         try:
@@ -36,4 +37,4 @@ def register_membership_routes(server: HttpServer, driver: NodeDriver) -> None:
             )
         return status
 
-    server.post(f"{API_PREFIX}/membership/<re:update|key|abandonment:item>")(apply_item)
+    server.post(f"{API_PREFIX}/membership/<re:update|key|abandonment|snapshot:item>")(apply_item)

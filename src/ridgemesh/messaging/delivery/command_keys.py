@@ -58,8 +58,11 @@ class CommandKeys:
 
     def generate_receive_keys(self, sender: Member) -> Iterator[MessageKey]:
         """Yield the keys with which `sender` may have written to `command`, the most likely first."""
-        assert self._context.roster is not None
-        for private_key in self._get_private_keys(self._context.roster.get_fingerprint()):
+        roster = self._context.roster
+        assert roster is not None
+        for private_key in self._get_private_keys(
+            roster.get_fingerprint(), roster.count_accepted_generations()
+        ):
             yield self._get_key(private_key, sender.public_key, sender.address, COMMAND_RECIPIENT)
 
     def get_outbound_key(self, recipient: Member) -> MessageKey:
@@ -82,12 +85,15 @@ class CommandKeys:
         yield from (self._derive_send_key(m.public_key) for m in roster if m.role is Role.COORDINATOR)
         yield self._get_legacy_key(legacy_generation)
 
-    def _unwrap_private_keys(self, roster_fingerprint: bytes) -> list[X25519PrivateKey]:
+    def _unwrap_private_keys(
+        self, roster_fingerprint: bytes, generation_count: int
+    ) -> list[X25519PrivateKey]:
         """`roster_fingerprint` is the key of the result cache."""
         context, roster = self._context, self._context.roster
         assert roster is not None
+        records = roster.list_command_keys()
         return unwrap_command_keys(
-            context.identity, context.short_address, roster.authority_public_key, roster.list_command_keys()
+            context.identity, context.short_address, roster.authority_public_key, records, generation_count
         )
 
     def _derive_legacy_key(self, generation: int) -> MessageKey:

@@ -95,27 +95,30 @@ class BackboneDistributor:
         decoded = self._codec.decode_body(self._identity.address, body)
         assert decoded is not None
         stamp, ciphertext = decoded
-        if stamp.body_type != BodyType.UPDATE or stamp.origin > len(self._roster):
+        if stamp.body_type != BodyType.UPDATE or (stamp.origin and not self._roster.has_record(stamp.origin)):
             return
         if stamp.origin == _INTRODUCTION_ORIGIN:
             with suppress(MalformedPacketError):
-                self._receive_introduction(stamp, ciphertext, now_s)
+                public_key = ciphertext[:PUBLIC_KEY_BYTES]
+                message = self._decrypt_message(public_key, stamp, ciphertext[PUBLIC_KEY_BYTES:])
+                self._receive_introduction(public_key, message, now_s)
             return
         member = self._roster.read_record(stamp.origin)
-        key = derive_pairwise_key(self._identity, member.public_key)
         with suppress(MalformedPacketError):
-            message = parse_message(decrypt_message(key, self._identity.address, stamp, ciphertext))
+            message = self._decrypt_message(member.public_key, stamp, ciphertext)
             if member.is_revoked:
                 if response := self._create_revocation_chunk(member, message, now_s):
                     self._send_to_key(member.public_key, response)
             else:
                 self._receive_message(member.short_address, message, now_s)
 
-    def _receive_introduction(self, stamp: Stamp, data: bytes, now_s: float) -> None:
-        """Exchange only signed updates, because any past member can send this with a key of its choice."""
-        updater, public_key = self._updater, data[:PUBLIC_KEY_BYTES]
+    def _decrypt_message(self, public_key: bytes, stamp: Stamp, ciphertext: bytes) -> UpdateMessage:
         key = derive_pairwise_key(self._identity, public_key)
-        message = parse_message(decrypt_message(key, self._identity.address, stamp, data[PUBLIC_KEY_BYTES:]))
+        return parse_message(decrypt_message(key, self._identity.address, stamp, ciphertext))
+
+    def _receive_introduction(self, public_key: bytes, message: UpdateMessage, now_s: float) -> None:
+        """Exchange only signed updates, because any past member can send this with a key of its choice."""
+        updater = self._updater
         if updater.is_forked(message):  # The sender's short address may name another member here.
             if message.message_type == UpdateType.ADVERTISEMENT:
                 self._send_to_key(public_key, updater.create_conflict(message.version[0]))

@@ -10,6 +10,7 @@ from contextlib import suppress
 
 from ridgemesh.core.errors import StorageError
 from ridgemesh.crypto.key_chain import UNKNOWN_EPOCH
+from ridgemesh.crypto.register import Register
 from ridgemesh.node.membership import Membership, MembershipStore
 
 _RETRY_INTERVAL_S = 30.0
@@ -67,6 +68,11 @@ class MembershipWriter:
 
     def save_revocation(self, update: bytes, now_s: float) -> None:
         self._pending_writes["revocation"] = lambda store: store.save_revocation(update)
+        self.flush_writes(now_s)
+
+    def save_register(self, register: Register, is_durable: bool, now_s: float) -> None:
+        is_durable |= "register" in self._pending_writes
+        self._pending_writes["register"] = lambda store: register.save_changes(is_durable)
         self.flush_writes(now_s)
 
     def handle_timer(self, now_s: float) -> None:

@@ -11,6 +11,7 @@ from ridgemesh.crypto.roster import FINGERPRINT_BYTES
 NONCE_BYTES = 4
 REQUEST = struct.Struct(f">B{NONCE_BYTES}s")  # offset in the next update, nonce
 PAGE_REQUEST = struct.Struct(">HH")  # key epoch, lowest short address
+CERTIFICATE_OFFSET = struct.Struct(">H")
 CHUNK_HEADER = struct.Struct(">HBB")  # number of the resulting roster, offset, size of the whole update
 PREVIEW = struct.Struct(f">H{KEY_BYTES}s")  # handheld, masked key
 # The requester's roster number, and its fingerprint in the sender's history. An abandonment may follow.
@@ -34,6 +35,15 @@ class UpdateType(IntEnum):
     EARLY_KEY_GRANT = 10
     REVOCATION_PAGE_REQUEST = 11
     REVOCATION_PAGE = 12
+    # Between neighbors, before a key grant. journal/certificates.md has these and the next three.
+    CERTIFICATE_DEMAND = 13
+    CERTIFICATE_OFFER = 14
+    CERTIFICATE_REQUEST = 15
+    CERTIFICATE_CHUNK = 16
+    # Between gateways and coordinators.
+    SUMMARY = 17
+    INVENTORY = 18
+    CERTIFICATE = 19
 
 
 REQUEST_TYPES: dict[int, struct.Struct] = {  # With the layout of the payload.
@@ -41,8 +51,15 @@ REQUEST_TYPES: dict[int, struct.Struct] = {  # With the layout of the payload.
     UpdateType.BATCH_REQUEST: REQUEST,
     UpdateType.EARLY_KEY_REQUEST: REQUEST,
     UpdateType.REVOCATION_PAGE_REQUEST: PAGE_REQUEST,
+    UpdateType.CERTIFICATE_REQUEST: CERTIFICATE_OFFSET,
 }
-GRANT_TYPES = UpdateType.KEY_GRANT, UpdateType.EARLY_KEY_GRANT
+# The answers to a request for a key, which a node with the same version may give too.
+GRANT_TYPES = (
+    UpdateType.KEY_GRANT,
+    UpdateType.EARLY_KEY_GRANT,
+    UpdateType.CERTIFICATE_DEMAND,
+    UpdateType.CERTIFICATE_CHUNK,
+)
 
 
 class UpdateMessage(NamedTuple):

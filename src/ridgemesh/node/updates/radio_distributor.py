@@ -8,6 +8,7 @@ import math
 from collections.abc import Callable
 
 from ridgemesh.core.errors import MalformedPacketError
+from ridgemesh.core.ports import RadioParameters
 from ridgemesh.crypto.roster import Role
 from ridgemesh.node.config import ROUTER_ROLES
 from ridgemesh.node.context import NodeContext
@@ -70,6 +71,10 @@ _ALERT_TAG_BYTES = 4
 _HOP_DELAY_MAX_S = 3.0
 _BACKOFF_UNIT_S = 2.0
 _BACKOFF_MAX_S = 60.0  # A revocation must spread during an overload too.
+
+
+def compute_payload_bytes_max(parameters: RadioParameters) -> int:
+    return min(parameters.mtu_bytes, _FRAME_BYTES_MAX) - _FRAME_OVERHEAD_BYTES
 
 
 def _append_alert_tag(district_key: bytes, entries: bytes) -> bytes:
@@ -147,6 +152,7 @@ class RadioDistributor:
         except MalformedPacketError:
             return False
         is_addressed = int.from_bytes(body[:_ADDRESS_BYTES]) == self._membership.short_address
+        message = updater.observe_radio_message(frame.sender, message, is_addressed, now_s)
         if message.message_type == UpdateType.ALERTS:
             self._receive_alerts(frame.sender, message.payload, now_s)
         elif message.message_type == UpdateType.CONFLICT:
@@ -276,7 +282,7 @@ class RadioDistributor:
         """A key goes before a chunk, which can also wait for the duty cycle."""
         is_for_chunk = min(self._pending_requests)
         target, request = self._pending_requests.pop(is_for_chunk)
-        grant_bytes = min(self._parameters.mtu_bytes, _FRAME_BYTES_MAX) - _FRAME_OVERHEAD_BYTES
+        grant_bytes = compute_payload_bytes_max(self._parameters)
         if message := self._updater.create_response(target, request, _CHUNK_BYTES, now_s, grant_bytes):
             airtime_s = self._parameters.get_airtime_s(len(self._encode_frame(target, message)))
             self._response_allowed_s = now_s + airtime_s / _RESPONSE_AIRTIME_SHARE
@@ -344,7 +350,7 @@ class RadioDistributor:
             self._router_expiry_s = now_s + _ADVERTISEMENT_INTERVAL_MAX_S * self._time_scale
         self._select_server(sender, message.version[1], margin_db)
         # Every node in range uses a chunk, whichever of them asked for it.
-        is_usable = is_addressed or message.message_type == UpdateType.UPDATE_CHUNK
+        is_usable = is_addressed or message.message_type in updater.PUBLIC_TYPES
         if message.version[0] > self._membership.roster.number + _UPDATE_COUNT_BEFORE_KEY_MAX:
             self._long_update_end_number = message.version[0]
             self._early_epoch = max(self._early_epoch, message.version[1])
@@ -365,7 +371,7 @@ class RadioDistributor:
         is_advertisement = message.message_type == UpdateType.ADVERTISEMENT
         # Requests are spread for the sake of a router's cell, which this handheld may have left.
         is_without_router = self._is_handheld and now_s >= self._router_expiry_s
-        is_unlisted = sender > len(self._membership.roster)
+        is_unlisted = not self._membership.roster.has_record(sender)
         if (
             is_advertisement
             and not self._is_request_urgent

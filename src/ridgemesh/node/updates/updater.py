@@ -82,6 +82,8 @@ class MembershipUpdater:
 
     STATE_BYTES = UPDATE_BYTES_MAX + AlertTable.STATE_BYTES
 
+    PUBLIC_TYPES: tuple[UpdateType, ...] = (UpdateType.UPDATE_CHUNK,)  # Every node in range uses these.
+
     phase: KeyPhase
     timer_s: float
 
@@ -156,6 +158,12 @@ class MembershipUpdater:
     def get_key_age_s(self, now_s: float) -> float:
         return self._schedule.get_newest_age_s(now_s)
 
+    def observe_radio_message(
+        self, sender: int, message: UpdateMessage, is_addressed: bool, now_s: float
+    ) -> UpdateMessage:
+        """Return what remains of `message` for the distributor to handle."""
+        return message
+
     def is_behind(self, message: UpdateMessage) -> bool:
         """Return whether the sender has a roster, a key or a key's age that this node lacks."""
         number, key_epoch = self.membership.roster.number, self.membership.key_epoch
@@ -224,7 +232,7 @@ class MembershipUpdater:
         membership, number = self.membership, request.version[0] + 1
         if self.is_forked(request):
             return self.create_conflict(request.version[0])
-        if request.message_type not in REQUEST_TYPES:
+        if request.message_type not in REQUEST_TYPES.keys() - {UpdateType.CERTIFICATE_REQUEST}:
             return None
         if request.message_type == UpdateType.REVOCATION_PAGE_REQUEST:
             return self._create_page(requester, request, grant_bytes)
@@ -349,6 +357,11 @@ class MembershipUpdater:
         membership.is_key_withheld, self._page_start_address = True, 0
         self._handle_change(now_s)
         return True
+
+    def apply_snapshot(self, data: bytes, now_s: float) -> None:
+        raise MalformedPacketError(
+            "this node does not use certificates; restart it with RIDGEMESH_CERTIFICATES=1"
+        )
 
     def apply_authority_grant(self, wrapped_grant: bytes, now_s: float) -> None:
         """Apply this node's key from an update file, or raise as `apply_update` does."""

@@ -22,6 +22,7 @@ _OPAQUE_KINDS = (
     PacketKind.ROUTING,
     PacketKind.MESSAGE,
     PacketKind.PROOF,
+    PacketKind.CERTIFICATE,
 )
 
 

@@ -6,8 +6,10 @@ from contextlib import suppress
 from ridgemesh.core import payloads
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
+from ridgemesh.crypto.certificate import verify_certificate
 from ridgemesh.crypto.identity import compute_address
 from ridgemesh.crypto.roster import Role
+from ridgemesh.node.certificates.packets import CertificateVerdict, Presentation, parse_certificate_payload
 from ridgemesh.node.config import ROUTER_ROLES
 from ridgemesh.node.planning.messages import parse_link_report
 from ridgemesh.radio.broadcast import BROADCAST_HEADER_BYTES, is_in_group
@@ -47,6 +49,9 @@ class LeakChecker:
 
     def check_packet(self, packet: Packet, load_targets: dict[bytes, str | None]) -> None:
         """Judge a transmitted `packet` that the gateway did not receive by radio."""
+        if packet.kind is PacketKind.CERTIFICATE:
+            self._check_certificate_packet(packet)
+            return
         payload = decode_payload(packet)
         is_routing_packet = payload is None and packet.kind not in _MEMBER_KINDS
         is_routing_packet |= packet.kind is PacketKind.HEALTH and not packet.payload  # A parent's probe.
@@ -73,6 +78,18 @@ class LeakChecker:
             self._record_violation(
                 f"{description} that matches no backbone packet for a mentioned destination"
             )
+
+    def _check_certificate_packet(self, packet: Packet) -> None:
+        """A gateway sends a mentioned handheld only a verdict, or a certificate of this district."""
+        with suppress(MalformedPacketError):
+            payload = parse_certificate_payload(packet.payload)
+            if isinstance(payload, Presentation):
+                verify_certificate(payload.certificate, self._context.district.authority.public_key)
+            if packet.destination in self.mentioned_short_addresses and isinstance(
+                payload, Presentation | CertificateVerdict
+            ):
+                return
+        self._record_violation(f"transmitted a CERTIFICATE packet that {packet.destination} has not caused")
 
     def _check_link_report(self, packet: Packet) -> None:
         """A gateway without an uplink reports to its parent, as any relay does."""

@@ -1,10 +1,12 @@
 """The keys and the roster of a scenario's district, derived from its seed. For tests only."""
 
+from collections.abc import Sequence
 from copy import copy
 from dataclasses import dataclass, field
 from random import Random
 
 from ridgemesh.crypto.bls import BlsKey
+from ridgemesh.crypto.certified_roster import CertifiedRoster
 from ridgemesh.crypto.identity import KEY_BYTES, Identity, generate_identity
 from ridgemesh.crypto.key_chain import derive_district_key
 from ridgemesh.crypto.roster import ProofKey, Role, Roster, create_member
@@ -13,7 +15,8 @@ from ridgemesh.crypto.roster_format import NAME_BYTES_MAX
 from ridgemesh.crypto.stored_proof import ProofScheme, StoredProof
 from ridgemesh.node.config import ENDPOINT_ROLES
 from ridgemesh.node.directory import DistrictCredentials
-from ridgemesh.node.membership import Membership
+from ridgemesh.node.membership import Membership, are_certificates_enabled
+from ridgemesh.provisioning.issuer import Issuer
 from ridgemesh.radio.wire.addresses import get_address_rank
 from ridgemesh.testbed.scenario.model import Scenario
 
@@ -21,6 +24,10 @@ from ridgemesh.testbed.scenario.model import Scenario
 def create_random(seed: int, purpose: str) -> Random:
     """Return a generator that is independent of those for other values of `purpose`."""
     return Random(f"{seed}/{purpose}")
+
+
+def _truncate_name(name: str) -> str:
+    return name.encode()[:NAME_BYTES_MAX].decode(errors="ignore")
 
 
 @dataclass(frozen=True, slots=True)
@@ -58,16 +65,25 @@ class ScenarioDistrict:
             return None
         short_address = self.short_addresses[name]
         group_secret = self.group_secret if self.roster.get_role(short_address) in ENDPOINT_ROLES else b""
-        return Membership(copy(self.roster), self.district_key, short_address, group_secret)
+        roster = copy(self.roster)
+        if isinstance(roster, CertifiedRoster):
+            # A founding member has no certificate yet. A later one is provisioned with all of them.
+            register = roster.register if short_address > len(roster) else None
+            roster = CertifiedRoster(roster.founding, register, short_address, bool(group_secret))
+        return Membership(roster, self.district_key, short_address, group_secret)
 
 
-def create_district(scenario: Scenario) -> ScenarioDistrict:
+def create_district(scenario: Scenario, certified_names: Sequence[str] | None = None) -> ScenarioDistrict:
+    """With `certified_names`, the district uses certificates, and those members are no founders."""
+    if certified_names is None and are_certificates_enabled():
+        certified_names = ()
     random = create_random(scenario.seed, "district")
     authority = generate_identity(random)
     group_secret = random.randbytes(KEY_BYTES)
     identities = {name: generate_identity(random) for name in scenario.roles}
     member_names = [name for name, role in scenario.roles.items() if role is not Role.OUTSIDER]
     # Scenario files list teammates together; the roster must not reveal who is near whom.
+    member_names = [name for name in member_names if name not in (certified_names or ())]
     random.shuffle(member_names)
     member_names.sort(key=lambda name: get_address_rank(scenario.roles[name]))
     short_addresses = {name: index for index, name in enumerate(member_names, 1)}
@@ -76,7 +92,7 @@ def create_district(scenario: Scenario) -> ScenarioDistrict:
             short_address,
             identities[name].public_key,
             scenario.roles[name],
-            call_sign=name.encode()[:NAME_BYTES_MAX].decode(errors="ignore"),
+            _truncate_name(name),
         )
         for name, short_address in short_addresses.items()
     ]
@@ -87,6 +103,14 @@ def create_district(scenario: Scenario) -> ScenarioDistrict:
     ]
     roster_bytes = sign_roster(authority, 1, members, proof_keys)
     roster = Roster(roster_bytes, authority.public_key)
+    if certified_names is not None:
+        roster = CertifiedRoster(roster)
+        issuer = Issuer(authority, roster)
+        for name in certified_names:
+            role, identity = scenario.roles[name], identities[name]
+            proof_key = BlsKey(identity).public_key if role in ENDPOINT_ROLES else b""
+            member = create_member(0, identity.public_key, role, _truncate_name(name))
+            short_addresses[name] = issuer.certify_member(member, proof_key).short_address
     district_key = derive_district_key(authority, 0)
     return ScenarioDistrict(
         authority, district_key, group_secret, roster_bytes, roster, identities, short_addresses

@@ -2,8 +2,12 @@
 
 from copy import copy
 
+from ridgemesh.crypto.certified_roster import CertifiedRoster
+from ridgemesh.crypto.key_chain import KeyGrant, derive_district_key, wrap_grant
 from ridgemesh.crypto.roster import Roster
 from ridgemesh.crypto.roster_changes import get_update, sign_change, sign_command_key
+from ridgemesh.node.certificates.updater import StatementUpdater
+from ridgemesh.provisioning.issuer import Issuer
 from ridgemesh.provisioning.update_file import encode_update_file, parse_update_file
 from ridgemesh.testbed.scenario.district import ScenarioDistrict
 from ridgemesh.testbed.sim.host import SimulatedHost
@@ -31,4 +35,26 @@ def publish_roster(district: ScenarioDistrict, host: SimulatedHost, roster: Rost
         updater.apply_update(get_update(roster, number) or b"", host.now_s)
     update_file = parse_update_file(encode_update_file(district.authority, roster))
     updater.apply_authority_grant(update_file.get_wrapped_grant(updater.membership.short_address), host.now_s)
+    host.schedule_timer()
+
+
+def create_issuer(district: ScenarioDistrict) -> Issuer:
+    """Return the authority of a district with certificates. The checks keep the roster of the start."""
+    roster = copy(district.roster)
+    assert isinstance(roster, CertifiedRoster)
+    return Issuer(district.authority, roster)
+
+
+def publish_snapshot(district: ScenarioDistrict, host: SimulatedHost, issuer: Issuer) -> None:
+    """Apply the statement, the certificates and the key of `issuer` as `ridgemesh publish` does."""
+    assert host.node is not None and isinstance(host.node.updater, StatementUpdater)
+    updater, epoch = host.node.updater, issuer.roster.key_epoch
+    district.added_addresses.update(
+        m.address for m in issuer.roster if not district.is_member_address(m.address)
+    )
+    updater.apply_snapshot(issuer.export_snapshot().encode(), host.now_s)
+    grant = KeyGrant(derive_district_key(district.authority, epoch), epoch)
+    updater.apply_authority_grant(
+        wrap_grant(district.authority, updater.identity.public_key, grant), host.now_s
+    )
     host.schedule_timer()

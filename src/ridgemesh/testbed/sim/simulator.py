@@ -41,9 +41,10 @@ class Simulator:
         trace_file: TextIO | None = None,
         is_plain_tnc: bool = False,
         node_factory: NodeFactory = create_node,
+        certified_names: Sequence[str] | None = None,
     ) -> None:
         self.scenario = scenario = configure_radio(scenario, is_plain_tnc)
-        self.district = create_district(scenario)
+        self.district = create_district(scenario, certified_names)
         self.scheduler = VirtualScheduler()
         self.runner: ScenarioRunner = ScenarioRunner(
             scenario, self.district, self.scheduler, self, trace_file, is_plain_tnc

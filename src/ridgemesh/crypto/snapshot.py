@@ -1,0 +1,55 @@
+"""The signed records of a district in one piece, for files. Each is verified when it is imported."""
+
+from contextlib import suppress
+
+import msgspec
+
+from ridgemesh.core.errors import MalformedPacketError
+from ridgemesh.crypto.certificate import CertificateError
+from ridgemesh.crypto.certified_roster import CertifiedRoster
+
+
+class Snapshot(msgspec.Struct, frozen=True, array_like=True):
+    head: bytes = b""
+    pages: tuple[bytes, ...] = ()  # Oldest first.
+    certificates: tuple[bytes, ...] = ()
+    delegations: tuple[bytes, ...] = ()
+
+    def encode(self) -> bytes:
+        return msgspec.msgpack.encode(self)
+
+
+def parse_snapshot(data: bytes) -> Snapshot:
+    try:
+        return msgspec.msgpack.decode(data, type=Snapshot)
+    except (msgspec.DecodeError, RecursionError) as error:
+        raise MalformedPacketError(f"list of certificates is damaged: {error}") from error
+
+
+def export_snapshot(roster: CertifiedRoster, delegations: tuple[bytes, ...] = ()) -> Snapshot:
+    statement = roster.statements.current
+    return Snapshot(
+        statement.data if statement else b"",
+        tuple(map(roster.statements.read_page, range(statement.page_count if statement else 0))),
+        tuple(roster.certificates.list_data()),
+        delegations,
+    )
+
+
+def import_statement(roster: CertifiedRoster, snapshot: Snapshot) -> None:
+    """Take the statement of `snapshot` if it is newer. Raise `MalformedPacketError` if it is damaged."""
+    if snapshot.head:
+        roster.receive_head(snapshot.head)
+    statements = roster.statements
+    while statements.pending and statements.pending.data == snapshot.head and statements.missing_page:
+        index = statements.missing_page[0]
+        if not (index < len(snapshot.pages) and roster.receive_page(snapshot.pages[index])):
+            raise MalformedPacketError(f"page {index} of the statement is missing or damaged")
+
+
+def import_snapshot(roster: CertifiedRoster, snapshot: Snapshot, is_strict: bool = True) -> None:
+    """Unless `is_strict`, skip each certificate that `roster` refuses."""
+    import_statement(roster, snapshot)
+    for data in snapshot.certificates:
+        with suppress(*() if is_strict else (CertificateError,)):
+            roster.store_certificate(data)

@@ -1,0 +1,1 @@
+"""Members by certificate: the statement, the exchanges of certificates, and the roles that use them."""

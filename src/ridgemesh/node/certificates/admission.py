@@ -1,0 +1,52 @@
+"""What a device tells its user about its own membership."""
+
+from datetime import UTC, datetime
+from typing import TypedDict
+
+from ridgemesh.crypto.certificate import RefusalCause
+from ridgemesh.crypto.certified_roster import CertifiedRoster
+
+_CONSEQUENCE = "Nobody receives its messages or its SOS."
+_STATES = {
+    RefusalCause.REVOKED: ("revoked", f"This device was revoked. {_CONSEQUENCE} Ask for a new device."),
+    RefusalCause.EXPIRED: (
+        "expired",
+        f"The admission of this device expired at {{expiry}}. {_CONSEQUENCE} Ask command to renew it.",
+    ),
+    RefusalCause.PREMATURE: (
+        "refused",
+        f"This device is not admitted yet, because its gateway lacks the newest statement. {_CONSEQUENCE}",
+    ),
+    RefusalCause.CONFLICT: (
+        "refused",
+        f"This device is not admitted, because another has its short address. {_CONSEQUENCE} "
+        "Ask command to admit it again with a new key.",
+    ),
+}
+_INVALID_STATE = (
+    "refused",
+    f"This device is not admitted, because its certificate is invalid. {_CONSEQUENCE} Ask for another.",
+)
+
+
+class Admission(TypedDict):
+    state: str  # member, guest, expired, revoked or refused
+    expires_at_s: int | None
+    text: str | None  # Only if the device is cut off.
+
+
+def format_expiry(expiry_s: int) -> str:
+    return f"{datetime.fromtimestamp(expiry_s, UTC):%Y-%m-%d %H:%M} UTC"
+
+
+def describe_admission(roster: CertifiedRoster, gateway_refusal: RefusalCause | None) -> Admission:
+    """The node's own statement and clock come first, because any member can forge a gateway's refusal."""
+    certificate = roster.certificates.get_certificate(roster.own_short_address)
+    expiry_s = certificate.expiry_s if certificate and certificate.is_guest else None
+    refusal = roster.get_refusal(roster.own_short_address) or gateway_refusal
+    if refusal is None:
+        return Admission(state="member" if expiry_s is None else "guest", expires_at_s=expiry_s, text=None)
+    state, text = _STATES.get(refusal, _INVALID_STATE)
+    return Admission(
+        state=state, expires_at_s=expiry_s, text=text.format(expiry=format_expiry(expiry_s or 0))
+    )

@@ -1,0 +1,194 @@
+"""The statement, keys and certificates between gateways and coordinators, which all hold every certificate.
+
+A *summary* has a digest of each block of certificates. A node whose own differs sends its *inventory* of that
+block, and gets the certificates that it lacks, followed by a summary that says where to continue.
+"""
+
+import math
+import struct
+from zlib import crc32
+
+from ridgemesh.backbone.session import UplinkSession
+from ridgemesh.core.errors import StorageError
+from ridgemesh.crypto.certificate import CertificateError, RefusalCause, parse_certificate
+from ridgemesh.crypto.certificate_store import CertificateStore
+from ridgemesh.crypto.register import ADDRESS_COUNT
+from ridgemesh.crypto.roster import Member, Role
+from ridgemesh.crypto.statement import HEAD_BYTES_MAX
+from ridgemesh.node.certificates.updater import StatementUpdater
+from ridgemesh.node.updates.backbone_distributor import BackboneDistributor
+from ridgemesh.node.updates.messages import UpdateMessage, UpdateType
+
+_BLOCK_SIZE = 256
+_BLOCK_COUNT = ADDRESS_COUNT // _BLOCK_SIZE
+# the first short address to compare, whether the recipient must answer, a digest or 0 for each block
+_SUMMARY = struct.Struct(f">H?{_BLOCK_COUNT}I")
+_BATCH_COUNT = 16  # They fit an uplink's send buffer several times.
+_SUMMARY_INTERVAL_S = 60.0
+_PUSH_DELAY_S = 0.5  # Merges the batches of one publication.
+_PULL_TIMEOUT_S = 5.0
+_PEER_ROLES = Role.GATEWAY, Role.COORDINATOR
+
+
+class BackboneExchange(BackboneDistributor):
+    """It pulls from one peer at a time, so that each certificate crosses its uplink once."""
+
+    _updater: StatementUpdater
+
+    def __init__(self, updater: StatementUpdater, session: UplinkSession) -> None:
+        super().__init__(updater, session)
+        self._pushed_epoch = updater.roster.key_epoch
+        self._summary_due_s = self._push_due_s = math.inf
+        self._summary_count = 0
+        self._pulled_peer, self._pull_deadline_s = 0, -math.inf
+        self._known_digest = self._compute_digest()  # Of the certificates that the peers were told of.
+
+    @property
+    def _certificates(self) -> CertificateStore:
+        return self._updater.roster.certificates
+
+    @property
+    def timer_s(self) -> float:
+        return min(super().timer_s, self._summary_due_s, self._push_due_s)
+
+    def handle_uplink_ready(self, now_s: float) -> None:
+        super().handle_uplink_ready(now_s)
+        self._send_summaries(self._list_all_peers(), True)
+        self._summary_due_s = now_s + _SUMMARY_INTERVAL_S
+
+    def handle_membership_change(self, now_s: float) -> None:
+        super().handle_membership_change(now_s)
+        if self._known_digest != self._compute_digest():
+            self._push_due_s = min(self._push_due_s, now_s + _PUSH_DELAY_S)
+
+    def handle_timer(self, now_s: float) -> None:
+        super().handle_timer(now_s)
+        if now_s >= self._push_due_s:
+            self._push_due_s, self._known_digest = math.inf, self._compute_digest()
+            self._send_summaries(self._list_all_peers(), True)
+        if now_s >= self._summary_due_s:
+            self._summary_due_s, self._summary_count = now_s + _SUMMARY_INTERVAL_S, self._summary_count + 1
+            if not self._certificates.is_empty and (peers := self._list_all_peers()):
+                self._send_summaries([peers[self._summary_count % len(peers)]], False)
+
+    def push_certificate(self, data: bytes) -> None:
+        """Send every peer the certificate that has just been stored, ahead of the packets of its member."""
+        self._known_digest = self._compute_digest()
+        for peer in self._list_all_peers():
+            self._send_message(peer, self._updater.create_message(UpdateType.CERTIFICATE, data))
+
+    def _receive_message(self, peer: int, message: UpdateMessage, now_s: float) -> None:
+        match message.message_type:
+            case UpdateType.SUMMARY if len(message.payload) == _SUMMARY.size:
+                self._receive_summary(peer, message.payload, now_s)
+            case UpdateType.INVENTORY:
+                self._receive_inventory(peer, int.from_bytes(message.payload[:2]), message.payload[2:])
+            case UpdateType.CERTIFICATE:
+                self._store_certificate(message.payload, now_s)
+            case UpdateType.REVOCATION_PAGE_REQUEST:
+                self._receive_request(peer, message, now_s)
+            case _:
+                super()._receive_message(peer, message, now_s)
+
+    def _store_certificate(self, data: bytes, now_s: float) -> None:
+        """Its sender tells the other peers, so this node does not."""
+        updater, is_announced = self._updater, self._known_digest == self._compute_digest()
+        member, key_epoch, *_ = parse_certificate(data)
+        try:
+            is_new = updater.store_certificate(data, now_s)
+        except StorageError:  # The writer reports it.
+            return
+        except CertificateError as error:
+            if error.refusal is RefusalCause.CONFLICT and key_epoch <= updater.roster.key_epoch:
+                updater.alerts.record_fork(now_s)
+            return
+        if is_new and is_announced:
+            self._known_digest = self._compute_digest()
+        if is_new and member.role in _PEER_ROLES and member.short_address != self._own_short_address:
+            self._send_summaries([member.short_address], True)  # It may not know this node.
+            self._send_message(member.short_address, updater.create_request())
+
+    def _receive_summary(self, peer: int, payload: bytes, now_s: float) -> None:
+        first_address, needs_answer, *digests = _SUMMARY.unpack(payload)
+        own_digests = self._list_digests()
+        if needs_answer and digests != own_digests and not self._certificates.is_empty:
+            self._send_summaries([peer], False)
+        blocks = range(first_address // _BLOCK_SIZE, _BLOCK_COUNT)
+        block = next((index for index in blocks if digests[index] not in (0, own_digests[index])), None)
+        if block is None:
+            self._pull_deadline_s = -math.inf if peer == self._pulled_peer else self._pull_deadline_s
+        elif peer == self._pulled_peer or now_s >= self._pull_deadline_s:
+            self._pulled_peer, self._pull_deadline_s = peer, now_s + _PULL_TIMEOUT_S
+            start = max(first_address, block * _BLOCK_SIZE)
+            fingerprints = self._certificates.read_fingerprints(start, _BLOCK_SIZE - start % _BLOCK_SIZE)
+            inventory = self._updater.create_message(UpdateType.INVENTORY, start.to_bytes(2) + fingerprints)
+            self._send_message(peer, inventory)
+        else:  # `peer` may have a certificate that the other lacks.
+            self._push_due_s = min(self._push_due_s, now_s + _SUMMARY_INTERVAL_S)
+
+    def _receive_inventory(self, peer: int, first_address: int, fingerprints: bytes) -> None:
+        end = first_address + len(fingerprints)
+        if not first_address < end <= min(ADDRESS_COUNT, first_address + _BLOCK_SIZE):
+            return
+        pairs = zip(
+            self._certificates.read_fingerprints(first_address, len(fingerprints)), fingerprints, strict=True
+        )
+        addresses = [
+            address for address, (own, other) in enumerate(pairs, first_address) if own not in (0, other)
+        ]
+        for data in filter(None, map(self._certificates.read_data, addresses[:_BATCH_COUNT])):
+            self._send_message(peer, self._updater.create_message(UpdateType.CERTIFICATE, data))
+        self._send_summaries([peer], False, [*addresses[_BATCH_COUNT:], end][0])
+
+    def _send_summaries(self, peers: list[int], needs_answer: bool, first_address: int = 0) -> None:
+        payload = _SUMMARY.pack(first_address, needs_answer, *self._list_digests())
+        for peer in peers:
+            if first_address == 0:
+                self._introduce_self(peer)
+            self._send_message(peer, self._updater.create_message(UpdateType.SUMMARY, payload))
+
+    def _list_digests(self) -> list[int]:
+        column = self._certificates.read_fingerprints(0, ADDRESS_COUNT)
+        blocks = (column[start : start + _BLOCK_SIZE] for start in range(0, ADDRESS_COUNT, _BLOCK_SIZE))
+        return [crc32(block) | 1 if block.strip(b"\0") else 0 for block in blocks]
+
+    def _compute_digest(self) -> int:
+        return crc32(self._certificates.read_fingerprints(0, ADDRESS_COUNT))
+
+    def _list_all_peers(self) -> list[int]:
+        return [peer for role in _PEER_ROLES for peer in self._list_peers(role)]
+
+    def _introduce_self(self, peer: int) -> None:
+        """A peer can decrypt nothing else of a certified node until it has that node's certificate."""
+        if data := self._certificates.read_data(self._own_short_address):
+            message = self._updater.create_message(UpdateType.CERTIFICATE, data)
+            self._send_to_key(self._roster.read_record(peer).public_key, message, is_introduction=True)
+
+    def _receive_introduction(self, public_key: bytes, message: UpdateMessage, now_s: float) -> None:
+        if message.message_type == UpdateType.CERTIFICATE:
+            self._store_certificate(message.payload, now_s)
+
+    def _contact_peers(self, message: UpdateMessage) -> None:
+        for peer in self._list_all_peers():
+            if message.message_type != UpdateType.ADVERTISEMENT:
+                self._introduce_self(peer)
+            self._send_message(peer, message)
+
+    def _contact_revoked_peers(self) -> None:
+        roster = self._updater.roster
+        pushed_epoch, self._pushed_epoch = self._pushed_epoch, roster.key_epoch
+        for address, key_epoch in roster.statements.list_revocations():
+            peer = roster.read_record(address) if roster.has_record(address) else None
+            if key_epoch > pushed_epoch and peer and peer.role in _PEER_ROLES:
+                self._send_to_key(peer.public_key, self._updater.create_request())
+
+    def _create_revocation_chunk(
+        self, peer: Member, request: UpdateMessage, now_s: float
+    ) -> UpdateMessage | None:
+        return self._updater.create_statement_part(request, HEAD_BYTES_MAX)
+
+    def _request_next(self, peer: int, message: UpdateMessage) -> None:
+        self._send_message(peer, self._updater.create_request())
+
+    def _send_batch(self, peer: int, request: UpdateMessage) -> None:
+        """A statement has no batches."""

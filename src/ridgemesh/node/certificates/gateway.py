@@ -1,0 +1,146 @@
+"""A gateway that admits a handheld by its certificate, and answers lookups within fixed airtime."""
+
+import math
+from contextlib import suppress
+
+from ridgemesh.core.errors import InputError, MalformedPacketError, StorageError
+from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
+from ridgemesh.crypto.certificate import CertificateError, parse_certificate
+from ridgemesh.crypto.certificate_store import compute_fingerprint
+from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES, Role
+from ridgemesh.node.certificates.backbone_exchange import BackboneExchange
+from ridgemesh.node.certificates.packets import (
+    CallSignLookup,
+    CertificatePayload,
+    CertificateVerdict,
+    Lookup,
+    Presentation,
+    encode_certificate_payload,
+    parse_certificate_payload,
+)
+from ridgemesh.node.certificates.updater import StatementUpdater
+from ridgemesh.node.context import NodeContext
+from ridgemesh.node.gateway import GatewayNode
+from ridgemesh.node.names import resolve_address
+from ridgemesh.node.updates.radio_distributor import compute_payload_bytes_max
+from ridgemesh.radio.fragments import fragment_packet
+from ridgemesh.radio.wire.addresses import parse_addresses
+from ridgemesh.radio.wire.frame import PACKET_OVERHEAD_BYTES_MAX
+
+# Of the gateway's time, for the first transmission of each packet. A duty cycle reduces them in proportion.
+CERTIFICATE_AIRTIME_SHARE = 0.1
+VERDICT_AIRTIME_SHARE = 0.02
+BURST_S = 100.0  # The time whose shares can be spent at once.
+VERDICT_INTERVAL_S = 60.0  # In each, a handheld gets one verdict for its packets, and one for a presentation.
+
+_MASK_ADDRESS_COUNT = 256  # The handhelds of one block have different bits.
+
+
+class CertifiedGatewayNode(GatewayNode):
+    UPDATER_TYPE = StatementUpdater
+
+    updater: StatementUpdater
+    updates: BackboneExchange
+
+    def __init__(self, context: NodeContext, now_s: float) -> None:
+        super().__init__(context, now_s)
+        self.updates = BackboneExchange(self.updater, self.boundary.channel.session)
+        self._certificate_refill_s = self._verdict_refill_s = -math.inf  # When each share is unused again.
+        self._verdict_mask = 0
+        self._mask_expiry_s = -math.inf
+
+    def _receive_packet(self, packet: Packet, now_s: float) -> bool:
+        roster = self.updater.roster
+        if packet.kind is PacketKind.CERTIFICATE:
+            if packet.destination == UPLINK_ADDRESS and roster.get_role(packet.source) is Role.HANDHELD:
+                with suppress(MalformedPacketError, StorageError):
+                    self._receive_payload(packet.source, parse_certificate_payload(packet.payload), now_s)
+            return True
+        listed = parse_addresses(packet.payload) if packet.kind is PacketKind.ATTACH else ()
+        for address in filter(self._is_unadmitted, sorted({packet.source, *listed})):
+            verdict = CertificateVerdict(
+                roster.certificates.get_fingerprint(address), roster.get_refusal(address)
+            )
+            self._send_verdict(address, verdict, False, packet.is_emergency, now_s)
+        return self._is_unadmitted(packet.source) or super()._receive_packet(packet, now_s)
+
+    def _is_unadmitted(self, address: int) -> bool:
+        roster = self.updater.roster
+        return (
+            address > len(roster)
+            and roster.get_role(address) is Role.HANDHELD
+            and not roster.get_member(address)
+        )
+
+    def _receive_payload(self, handheld: int, payload: CertificatePayload, now_s: float) -> None:
+        roster = self.updater.roster
+        match payload:
+            case Presentation(data):
+                self._receive_certificate(handheld, data, now_s)
+            case Lookup(items) if roster.get_member(handheld):
+                for address, fingerprint in items:
+                    self._answer_lookup(handheld, address, fingerprint, now_s)
+            case CallSignLookup(call_sign) if roster.get_member(handheld):
+                with suppress(InputError):
+                    if member := roster.find_member(resolve_address(call_sign, roster)):
+                        self._answer_lookup(handheld, member.short_address, 0, now_s)
+
+    def _answer_lookup(self, handheld: int, address: int, fingerprint: int, now_s: float) -> None:
+        roster = self.updater.roster
+        member, data = roster.get_member(address), roster.certificates.read_data(address)
+        is_new = compute_fingerprint(data) not in (0, fingerprint)
+        if (
+            member
+            and member.role in MEMBER_ENDPOINT_ROLES
+            and is_new
+            and self._certificate_refill_s < now_s + BURST_S
+        ):
+            cost_s = (
+                self._send_payload(handheld, Presentation(data), False, now_s) / CERTIFICATE_AIRTIME_SHARE
+            )
+            self._certificate_refill_s = max(self._certificate_refill_s, now_s) + cost_s
+
+    def _receive_certificate(self, handheld: int, data: bytes, now_s: float) -> None:
+        roster, is_new = self.updater.roster, False
+        try:
+            certificate = parse_certificate(data)
+            if certificate.member.short_address != handheld:
+                return
+            is_new = self.updater.store_certificate(data, now_s)
+            is_valid = roster.find_member(certificate.member.address) is not None
+            refusal = None if is_valid else roster.check_certificate(certificate, roster.time_s)
+        except CertificateError as error:
+            refusal = error.refusal
+        if is_new:
+            self.updates.push_certificate(data)
+        if is_new and refusal is None:
+            attachment = Packet(PacketKind.ATTACH, handheld, UPLINK_ADDRESS, handheld.to_bytes(2))
+            self.boundary.receive_radio_packet(attachment, now_s)
+        self._send_verdict(
+            handheld, CertificateVerdict(compute_fingerprint(data), refusal), True, False, now_s
+        )
+
+    def _send_verdict(
+        self, handheld: int, verdict: CertificateVerdict, is_answer: bool, is_emergency: bool, now_s: float
+    ) -> None:
+        if now_s >= self._mask_expiry_s:
+            self._verdict_mask, self._mask_expiry_s = 0, now_s + VERDICT_INTERVAL_S
+        bit = 1 << handheld % _MASK_ADDRESS_COUNT * 2 + is_answer
+        if not self._verdict_mask & bit and self._verdict_refill_s < now_s + BURST_S:
+            cost_s = self._send_payload(handheld, verdict, is_emergency, now_s) / VERDICT_AIRTIME_SHARE
+            self._verdict_refill_s = max(self._verdict_refill_s, now_s) + cost_s
+            self._verdict_mask |= bit if cost_s else 0
+
+    def _send_payload(
+        self, handheld: int, payload: CertificatePayload, is_emergency: bool, now_s: float
+    ) -> float:
+        """Return the airtime of the packet divided by the duty cycle, or 0 if the radio has refused it."""
+        data, parameters = encode_certificate_payload(payload), self.context.radio_parameters
+        packet = Packet(PacketKind.CERTIFICATE, UPLINK_ADDRESS, handheld, data, is_emergency)
+        if not self.radio.send_packet(packet, now_s):
+            return 0.0
+        parts = fragment_packet(packet, compute_payload_bytes_max(parameters))
+        airtime_s = sum(
+            parameters.get_airtime_s(len(part.payload) + PACKET_OVERHEAD_BYTES_MAX) for part in parts
+        )
+        return airtime_s * 100 / parameters.duty_cycle_percent

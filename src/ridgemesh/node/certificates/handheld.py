@@ -1,0 +1,171 @@
+"""A handheld that fetches the certificates which its packets need, and presents its own on demand."""
+
+import math
+from collections import OrderedDict, deque
+from contextlib import suppress
+from typing import NamedTuple
+
+from ridgemesh.core.bounded import insert_bounded
+from ridgemesh.core.errors import MalformedPacketError
+from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
+from ridgemesh.crypto.certificate import RefusalCause, parse_certificate
+from ridgemesh.messaging.model import COMMAND_RECIPIENT
+from ridgemesh.node.certificates.packets import (
+    LOOKUP_ITEM_COUNT_MAX,
+    CallSignLookup,
+    CertificatePayload,
+    CertificateVerdict,
+    Lookup,
+    Presentation,
+    encode_certificate_payload,
+    parse_certificate_payload,
+)
+from ridgemesh.node.certificates.updater import StatementUpdater
+from ridgemesh.node.context import NodeContext
+from ridgemesh.node.handheld import HandheldNode
+from ridgemesh.radio.clock import compute_time_scale
+from ridgemesh.radio.wire.proofs import parse_aggregate_proof
+
+LOOKUP_GAP_S = 10.0  # Between two lookups of one handheld.
+LOOKUP_RETRY_DELAYS_S = 20.0, 60.0, 600.0  # After the last, only another packet causes a lookup.
+PRESENTATION_GAP_MIN_S = 30.0  # It doubles with each presentation that gets no valid verdict.
+PRESENTATION_GAP_MAX_S = 900.0
+
+_LOOKUP_COUNT_MAX = 64
+_HELD_PACKET_COUNT_MAX = 16
+_HELD_AGE_MAX_S = 120.0  # An older message may have expired at its sender.
+
+
+class _PendingLookup(NamedTuple):
+    due_s: float
+    attempt_count: int
+
+
+class CertifiedHandheldNode(HandheldNode):
+    UPDATER_TYPE = StatementUpdater
+
+    updater: StatementUpdater
+
+    def __init__(self, context: NodeContext, now_s: float) -> None:
+        self._lookups: OrderedDict[int, _PendingLookup] = OrderedDict()  # By short address.
+        self._held_packets: deque[tuple[Packet, set[int], float]] = deque(maxlen=_HELD_PACKET_COUNT_MAX)
+        self._time_scale = compute_time_scale(context.radio_parameters)
+        self._lookup_due_s = math.inf
+        self._lookup_allowed_s = self._presentation_allowed_s = now_s
+        self._presentation_gap_s = PRESENTATION_GAP_MIN_S
+        super().__init__(context, now_s)
+
+    def get_timer(self) -> float:
+        due_s = self._lookup_allowed_s if self.updater.roster.requested_call_sign else self._lookup_due_s
+        return min(super().get_timer(), due_s)
+
+    def handle_timer(self, now_s: float) -> None:
+        roster = self.updater.roster
+        if now_s >= self._lookup_due_s:
+            self._send_lookup(now_s)
+        elif roster.requested_call_sign and now_s >= self._lookup_allowed_s:
+            call_sign, roster.requested_call_sign = roster.requested_call_sign, ""
+            self._send_payload(UPLINK_ADDRESS, CallSignLookup(call_sign), False, now_s)
+            self._schedule_lookups(now_s + LOOKUP_GAP_S * self._time_scale)
+        super().handle_timer(now_s)
+
+    def handle_membership_change(self, now_s: float) -> None:
+        super().handle_membership_change(now_s)
+        get_member = self.updater.roster.get_member
+        for address in list(filter(get_member, self._lookups.keys() - {self._short_address})):
+            del self._lookups[address]
+        self._schedule_lookups(self._lookup_allowed_s)
+        for item in list(self._held_packets):
+            packet, addresses, received_s = item
+            if all(map(get_member, addresses)):
+                self._held_packets.remove(item)
+                if now_s < received_s + _HELD_AGE_MAX_S * self._time_scale:
+                    self._receive_member_packet(packet, now_s)
+
+    def _receive_packet(self, packet: Packet, now_s: float) -> bool:
+        if packet.kind is not PacketKind.CERTIFICATE:
+            return super()._receive_packet(packet, now_s)
+        with suppress(MalformedPacketError):
+            self._receive_payload(packet, parse_certificate_payload(packet.payload), now_s)
+        return True
+
+    def _receive_member_packet(self, packet: Packet, now_s: float) -> None:
+        """Hold `packet` if handling it has needed the certificate of any member that this node lacks."""
+        roster, events = self.updater.roster, self.messenger.context.events
+        event_count = len(events)
+        with roster.record_misses() as addresses:
+            super()._receive_member_packet(packet, now_s)
+        if len(events) > event_count and packet.kind is PacketKind.PROOF:
+            self.updater.refusal = None
+            if roster.get_refusal(self._short_address) is RefusalCause.EXPIRED:  # It has been renewed.
+                self._add_lookups({self._short_address}, now_s)
+        aggregate = parse_aggregate_proof(packet)
+        if addresses and not (aggregate and all(s.handheld != self._short_address for s in aggregate.shares)):
+            self._held_packets.append((packet, addresses, now_s))
+            self._add_lookups(addresses, now_s)
+
+    def _add_lookups(self, addresses: set[int], now_s: float) -> None:
+        for address in sorted(addresses):
+            lookup = self._lookups.get(address)
+            if lookup is None or (
+                lookup.attempt_count == len(LOOKUP_RETRY_DELAYS_S) and now_s >= lookup.due_s
+            ):
+                insert_bounded(self._lookups, address, _PendingLookup(now_s, 0), _LOOKUP_COUNT_MAX)
+        self._schedule_lookups(self._lookup_allowed_s)
+
+    def _list_open_lookups(self) -> list[tuple[int, _PendingLookup]]:
+        return [item for item in self._lookups.items() if item[1].attempt_count < len(LOOKUP_RETRY_DELAYS_S)]
+
+    def _schedule_lookups(self, allowed_s: float) -> None:
+        due_s = min((lookup.due_s for _, lookup in self._list_open_lookups()), default=math.inf)
+        self._lookup_allowed_s, self._lookup_due_s = allowed_s, max(allowed_s, due_s)
+
+    def _send_lookup(self, now_s: float) -> None:
+        """Without a gateway, ask the member itself."""
+        has_gateway = self.radio.has_uplink
+        lookups = [item for item in self._list_open_lookups() if item[1].due_s <= now_s]
+        items = []
+        for address, (_, attempt_count) in lookups[: LOOKUP_ITEM_COUNT_MAX if has_gateway else 1]:
+            due_s = now_s + LOOKUP_RETRY_DELAYS_S[attempt_count] * self._time_scale
+            self._lookups[address] = _PendingLookup(due_s, attempt_count + 1)
+            items.append((address, self.updater.roster.certificates.get_fingerprint(address)))
+        self._send_payload(UPLINK_ADDRESS if has_gateway else items[0][0], Lookup(tuple(items)), False, now_s)
+        self._schedule_lookups(now_s + LOOKUP_GAP_S * self._time_scale)
+
+    def _receive_payload(self, packet: Packet, payload: CertificatePayload, now_s: float) -> None:
+        fingerprint = self.updater.roster.certificates.get_fingerprint(self._short_address)
+        match payload:
+            case Presentation(data):
+                if self.updater.store_certificate(data, now_s):
+                    self._lookups.pop(parse_certificate(data).member.short_address, None)
+                    self._schedule_lookups(self._lookup_allowed_s)
+            case Lookup(((address, known),)) if address == self._short_address and known != fingerprint:
+                self._present_certificate(packet, now_s)
+            case CertificateVerdict(judged, _) if packet.source == UPLINK_ADDRESS and judged != fingerprint:
+                self._present_certificate(packet, now_s)
+            case CertificateVerdict(_, refusal) if packet.source == UPLINK_ADDRESS and fingerprint:
+                self.updater.refusal = refusal
+                if refusal is None and self._presentation_gap_s > PRESENTATION_GAP_MIN_S:
+                    self._presentation_gap_s = PRESENTATION_GAP_MIN_S
+                    self._resend_messages(now_s)
+
+    def _present_certificate(self, request: Packet, now_s: float) -> None:
+        data = self.updater.roster.certificates.read_data(self._short_address)
+        if not data or now_s < self._presentation_allowed_s:
+            return
+        if self._send_payload(request.source, Presentation(data), request.is_emergency, now_s):
+            self._presentation_allowed_s = now_s + self._presentation_gap_s * self._time_scale
+            if request.source == UPLINK_ADDRESS:
+                self._presentation_gap_s = min(2 * self._presentation_gap_s, PRESENTATION_GAP_MAX_S)
+
+    def _resend_messages(self, now_s: float) -> None:
+        """The gateway has dropped the packets that came before the certificate."""
+        for address in COMMAND_RECIPIENT, *(member.address for member in self.updater.roster):
+            self.messenger.resend_pending(address, now_s)
+
+    def _send_payload(
+        self, destination: int, payload: CertificatePayload, is_emergency: bool, now_s: float
+    ) -> bool:
+        data = encode_certificate_payload(payload)
+        packet = Packet(PacketKind.CERTIFICATE, self._short_address, destination, data, is_emergency)
+        return destination != self._short_address and self.radio.send_packet(packet, now_s)

@@ -1,0 +1,64 @@
+"""The payloads of CERTIFICATE packets, which have the routes and the district key of any other packet."""
+
+import struct
+from typing import NamedTuple
+
+from ridgemesh.core.errors import MalformedPacketError
+from ridgemesh.crypto.certificate import CERTIFICATE_BYTES_MAX, RefusalCause
+from ridgemesh.crypto.roster_format import NAME_BYTES_MAX
+
+LOOKUP_ITEM_COUNT_MAX = 4
+
+_LOOKUP_ITEM = struct.Struct(">HB")
+
+
+class Presentation(NamedTuple):
+    certificate: bytes
+
+
+class Lookup(NamedTuple):
+    """Each item is a short address, and the fingerprint of the void certificate that the sender has, or 0."""
+
+    items: tuple[tuple[int, int], ...]
+
+
+class CallSignLookup(NamedTuple):
+    call_sign: str
+
+
+class CertificateVerdict(NamedTuple):
+    """A gateway's judgement of the certificate with `fingerprint`. A handheld with another presents it."""
+
+    fingerprint: int  # 0 if the gateway has no certificate for the handheld's short address.
+    refusal: RefusalCause | None
+
+
+CertificatePayload = Presentation | Lookup | CallSignLookup | CertificateVerdict
+_TYPES = Presentation, Lookup, CallSignLookup, CertificateVerdict
+
+
+def encode_certificate_payload(payload: CertificatePayload) -> bytes:
+    match payload:
+        case Presentation(certificate):
+            body = certificate
+        case Lookup(items):
+            body = b"".join(_LOOKUP_ITEM.pack(*item) for item in items)
+        case CallSignLookup(call_sign):
+            body = call_sign.encode(errors="replace")[:NAME_BYTES_MAX]
+        case CertificateVerdict(fingerprint, refusal):
+            body = bytes([fingerprint, refusal or 0])
+    return bytes([_TYPES.index(type(payload))]) + body
+
+
+def parse_certificate_payload(data: bytes) -> CertificatePayload:
+    payload_type, body = _TYPES[data[0]] if data and data[0] < len(_TYPES) else None, data[1:]
+    item_count, remainder = divmod(len(body), _LOOKUP_ITEM.size)
+    if payload_type is Presentation and 0 < len(body) <= CERTIFICATE_BYTES_MAX:
+        return Presentation(body)
+    if payload_type is Lookup and 0 < item_count <= LOOKUP_ITEM_COUNT_MAX and not remainder:
+        return Lookup(tuple(_LOOKUP_ITEM.iter_unpack(body)))
+    if payload_type is CallSignLookup and 0 < len(body) <= NAME_BYTES_MAX:
+        return CallSignLookup(body.decode(errors="replace"))
+    if payload_type is CertificateVerdict and len(body) == 2 and body[1] <= max(RefusalCause):
+        return CertificateVerdict(body[0], RefusalCause(body[1]) if body[1] else None)
+    raise MalformedPacketError(f"certificate packet has type {data[:1].hex()!r} and {len(data)} bytes")

@@ -1,0 +1,173 @@
+"""Members that join a running district by certificate."""
+
+import pytest
+from support.certificates import CertifiedDistrict
+from support.membership import LINKS, assert_text_is_delivered, list_frames
+from support.simulation import call_node, create_chain
+
+from ridgemesh.core.errors import InputError
+from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
+from ridgemesh.crypto.certificate import sign_certificate
+from ridgemesh.crypto.identity import KEY_BYTES
+from ridgemesh.incident.groups import GroupService
+from ridgemesh.messaging.model import COMMAND_RECIPIENT, MessageStatus
+from ridgemesh.node.certificates import gateway
+from ridgemesh.node.certificates.packets import Lookup, Presentation, encode_certificate_payload
+from ridgemesh.node.names import resolve_address
+from ridgemesh.radio.fragments import get_whole_kind
+from ridgemesh.radio.wire.frame import extract_packets, parse_frame
+
+
+def send_to_command(node):
+    return call_node(node, node.node.messenger.send_message, COMMAND_RECIPIENT, "Arrived").message_id
+
+
+def wait_for_proof(district, node, message_id, timeout_s=60):
+    district.simulation.wait_until(lambda: node.get_status(message_id) is MessageStatus.DELIVERED, timeout_s)
+
+
+def list_certificate_frames(simulation, name=None):
+    """Return the frames, of the node `name` or of all, that have a certificate packet or an update."""
+    frames = [
+        bytes.fromhex(line["frame"])
+        for line in simulation.read_trace("transmitted")
+        if name in (None, line["node"])
+    ]
+    return [
+        frame
+        for frame in frames
+        if parse_frame(frame).update is not None
+        or PacketKind.CERTIFICATE in map(get_whole_kind, extract_packets(frame))
+    ]
+
+
+def test_published_member_reaches_command_without_any_frame_about_its_addition():
+    district = CertifiedDistrict(["handheld0"])
+    district.publish_changes()
+    district.simulation.advance_time(300)
+    node = district.start_member("handheld0")
+    wait_for_proof(district, node, send_to_command(node))
+
+    assert_text_is_delivered(district.simulation, district.nodes["coordinator0"], node)
+    assert list_frames(district.simulation) and list_certificate_frames(district.simulation) == []
+    assert district.get_roster("relay1").certificates.is_empty
+
+
+def test_unpublished_member_presents_its_certificate_to_its_gateway():
+    district = CertifiedDistrict(["handheld0"])
+    node = district.start_member("handheld0")
+    wait_for_proof(district, node, send_to_command(node))
+
+    assert district.get_roster("gateway1").find_member(node.address).call_sign == "handheld0"
+    assert district.get_admission("handheld0")["state"] == "member"
+
+
+@pytest.mark.parametrize("recipient", ["handheld1", "handheld2"], ids=["same relay", "other gateway"])
+def test_handheld_fetches_the_certificate_of_a_new_sender(recipient):
+    district = CertifiedDistrict(["handheld0"])
+    district.publish_changes()
+    node = district.start_member("handheld0")
+    wait_for_proof(district, node, node.send_text(district.nodes[recipient].address, "Hello"), 90)
+
+    assert_text_is_delivered(district.simulation, district.nodes[recipient], node)
+    district.simulation.assert_promises_kept()
+
+
+def test_handheld_without_a_gateway_asks_the_sender_for_its_certificate():
+    district = CertifiedDistrict(["handheld0"], create_chain("handheld0", "relay0", "handheld1"))
+    node = district.start_member("handheld0")
+    wait_for_proof(district, node, node.send_text(district.nodes["handheld1"].address, "Hello"), 180)
+
+
+def test_unknown_call_sign_is_fetched_for_the_next_attempt():
+    district = CertifiedDistrict(["handheld0"])
+    district.publish_changes()
+    district.simulation.advance_time(10)
+    roster = district.get_roster("handheld2")
+    with pytest.raises(InputError, match="try again in a minute"):
+        resolve_address("Handheld0", roster)
+    district.nodes["handheld2"].host.schedule_timer()
+    district.simulation.advance_time(30)
+
+    assert resolve_address("Handheld0", roster) == district.nodes["handheld0"].address
+
+
+def test_callout_reaches_a_member_that_its_relay_does_not_know():
+    district = CertifiedDistrict(["handheld0"])
+    district.publish_changes()
+    node, coordinator = district.start_member("handheld0"), district.nodes["coordinator0"]
+    wait_for_proof(district, node, send_to_command(node))
+    call_node(coordinator, GroupService(coordinator.node.messenger).send_group_message, None, "Return")
+
+    district.simulation.wait_until(node.list_inbox_contents, 30)
+
+
+@pytest.mark.slow
+def test_new_relay_gateway_and_coordinator_serve_a_founder_that_knows_none_of_them():
+    links = [*LINKS, *create_chain("gateway2", "relay2", "handheld3")]
+    names = ["gateway2", "relay2", "coordinator1"]
+    district = CertifiedDistrict(names, links, coordinator_count=2)
+    for name in names:
+        district.start_member(name)
+    district.simulation.advance_time(120)
+    district.simulation.crash_node(district.nodes["coordinator0"])
+    node = district.nodes["handheld3"]
+    wait_for_proof(district, node, send_to_command(node), 120)
+
+    assert_text_is_delivered(district.simulation, district.nodes["coordinator1"], district.nodes["handheld0"])
+    assert_text_is_delivered(district.simulation, node, district.nodes["handheld0"])
+
+
+def test_gateway_that_was_off_fetches_the_certificates_from_its_peers():
+    district = CertifiedDistrict(["handheld0"])
+    district.simulation.crash_node(district.nodes["gateway1"])
+    district.publish_changes()
+    district.simulation.advance_time(10)
+    district.simulation.crash_node(district.nodes["coordinator0"])
+    district.simulation.restart_node(district.nodes["gateway1"])
+
+    district.simulation.wait_until(lambda: not district.get_roster("gateway1").certificates.is_empty, 20)
+
+
+@pytest.mark.parametrize("fault", ["forged", "over-delegated"])
+def test_invalid_certificate_is_refused_plainly_with_little_airtime(fault):
+    district = CertifiedDistrict(["handheld0"])
+    identities, expiry_s = district.simulation.district.identities, district.utc_s + 9000
+    delegate = district.issuer.roster.find_member(identities["coordinator0"].address)
+    delegation = district.issuer.delegate_guests(delegate, 10, expiry_s) if fault != "forged" else None
+    assert not delegation or delegation.signing_key == identities["coordinator0"].public_key[KEY_BYTES:]
+    district.recertify_member(
+        "handheld0", expiry_s, identities["coordinator0"], delegation=delegation, proof_key=b""
+    )
+    node = district.start_member("handheld0")
+    send_to_command(node)
+    district.simulation.advance_time(900)
+
+    assert district.nodes["coordinator0"].list_inbox_contents() == []
+    assert district.get_roster("gateway0").certificates.is_empty
+    assert "not admitted, because its certificate is invalid" in district.get_admission("handheld0")["text"]
+    assert len(list_certificate_frames(district.simulation, "handheld0")) < 20
+
+
+def test_flood_of_lookups_and_forgeries_gets_only_the_stated_airtime():
+    district = CertifiedDistrict(["handheld0"])
+    district.publish_changes()
+    simulation, node, duration_s = district.simulation, district.nodes["gateway1"], 600
+    source, subject = district.get_short_address("handheld2"), district.get_short_address("handheld0")
+    certificate = district.issuer.roster.certificates.get_certificate(subject)
+    certificate = certificate._replace(member=certificate.member._replace(short_address=source))
+    forgery = sign_certificate(certificate, simulation.district.identities["handheld2"])
+    for _ in range(duration_s):
+        for payload in Lookup(((subject, 0),) * 4), Presentation(forgery):
+            packet = Packet(
+                PacketKind.CERTIFICATE, source, UPLINK_ADDRESS, encode_certificate_payload(payload)
+            )
+            call_node(node, node.node._receive_packet, packet)
+        simulation.advance_time(1)
+
+    frames = list_certificate_frames(simulation, "gateway1")
+    airtime_s = sum(
+        simulation.scenario.radio.get_airtime_s(len(f)) for f in frames if not parse_frame(f).is_retry
+    )
+    share = gateway.CERTIFICATE_AIRTIME_SHARE + gateway.VERDICT_AIRTIME_SHARE
+    assert 10 < airtime_s < share * (duration_s + gateway.BURST_S)
