@@ -5,14 +5,12 @@ The history has 12,000 messages an hour from 600 handhelds, 60% of them position
 record is put in a gateway's store as a proof would put it.
 """
 
-import os
 import sys
 import time
 from pathlib import Path
 from random import Random
 
 sys.path.insert(0, str(Path(__file__).parents[1] / "tests"))
-os.environ["RIDGEMESH_STREAM_LOG"] = "1"
 
 from support.command import raise_alert
 from support.simulation import Simulation, create_scenario_document

@@ -2,7 +2,7 @@
 
 Usage: command_log_uplinks.py [COORDINATOR_COUNT [HISTORY_COUNT [SEED]]]
 Every gateway and coordinator has 64 kbit/s and a round trip of 0.6 s, at 12,000 messages an hour. With a
-HISTORY_COUNT, one coordinator joins with an empty log meanwhile. Set RIDGEMESH_STREAM_LOG=1 for that log.
+HISTORY_COUNT, one coordinator joins with an empty log meanwhile.
 """
 
 import math

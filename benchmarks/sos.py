@@ -3,7 +3,7 @@
 Usage: python benchmarks/sos.py SEED [ALERT_COUNT] [--restart-gateway]
 
 All senders share one cell and are in teams of five. Nobody acknowledges an alert for the first 50 minutes.
-With --restart-gateway, the gateway loses its copies when the coordinator loses its log.
+With --restart-gateway, the gateway loses its disk when the coordinator loses its log.
 """
 
 import argparse
@@ -99,7 +99,7 @@ def measure_alerts(seed, alert_count, restarts_gateway):
     result["open"] = measure_load(simulation, idle_handheld)
     stopped_nodes = [*simulation.gateways, base] if restarts_gateway else [base]
     for node in stopped_nodes:
-        simulation.crash_node(node)
+        simulation.crash_node(node, "keep" if node is base else "empty")
     base.host.database = open_database(":memory:")
     for node in stopped_nodes:
         simulation.restart_node(node)

@@ -3,7 +3,7 @@
 Usage: python benchmarks/sos_shift_change.py SEED TEXTS_PER_HOUR [--restart-gateway]
 
 Three relays form a chain from one gateway, and each has one casualty. No two of the 20 handhelds have a link.
-With --restart-gateway, the gateway also restarts while no coordinator runs, which erases its copies.
+With --restart-gateway, the gateway also loses its disk while no coordinator runs.
 """
 
 import json
@@ -51,7 +51,7 @@ def measure_shifts(seed, texts_per_hour, restarts_gateway):
         advance_under_load(random.randrange(200, 400))
         stopped_nodes = [gateway, base] if restarts_gateway else [base]
         for node in stopped_nodes:
-            simulation.crash_node(node)
+            simulation.crash_node(node, "keep" if node is base else "empty")
         base.host.database = open_database(":memory:")
         for node in stopped_nodes:
             simulation.restart_node(node)

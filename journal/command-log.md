@@ -1,6 +1,6 @@
 # The log of `command`
 
-The stream log works end to end behind `RIDGEMESH_STREAM_LOG=1`, and is off by default. [The manual](../docs/internals/stream-log.md) has its formats. This entry has the decisions, the measurements, and [what remains](#remaining-work) before it can replace the digest log.
+The stream log works end to end behind `RIDGEMESH_STREAM_LOG=1`, and is off by default. [The manual](../docs/internals/incident-log.md) has its formats. This entry has the decisions, the measurements, and [what remains](#remaining-work) before it can replace the digest log.
 
 ## Problem
 

@@ -13,10 +13,10 @@ pytestmark = pytest.mark.browser
 
 RUN_WITH_SLOW_PEER = """
 import os, runpy, sys
-from ridgemesh.incident.commits import CommitTracker
+from ridgemesh.incident.streams.second_copies import SecondCopies
 release_path = sys.argv.pop(1)
-CommitTracker.list_pending_keys = lambda self: [] if os.path.exists(release_path) else [b"key"]
-CommitTracker.is_any_pending = lambda self, keys: bool(keys and self.list_pending_keys())
+SecondCopies.list_pending_keys = lambda self: [] if os.path.exists(release_path) else [b"key"]
+SecondCopies.is_any_pending = lambda self, keys: bool(keys and self.list_pending_keys())
 runpy.run_module("ridgemesh", run_name="__main__")
 """
 

@@ -180,24 +180,20 @@ def test_coordinators_resend_when_a_gateway_comes_online_or_newly_hears_a_handhe
     assert [coordinator.resend_addresses for coordinator in rig.coordinators] == [[address] * 3] * 2
 
 
-def test_each_copy_of_a_message_for_command_reaches_every_coordinator_and_gets_one_proof():
+def test_each_copy_of_an_emergency_for_command_reaches_every_coordinator():
     rig = Rig(coordinator_count=20)
     gateway, handheld = rig.gateways[0], rig.handhelds[0]
-    for coordinator in rig.coordinators:
-        coordinator.proves_messages = True
     send_first_announces(gateway, handheld)
     packet = Packet(PacketKind.MESSAGE, handheld, COMMAND_ADDRESS, b"sos", True)
     for _ in range(6):
         gateway.deliver_packet(packet)
         rig.advance_time(15)
     assert [coordinator.member_packets for coordinator in rig.coordinators] == [[packet] * 6] * 20
-    signers = [proof.source for proof in gateway.radio_packets]
-    assert len(signers) == 6 and len(set(signers)) > 1 and UPLINK_ADDRESS not in signers
     for coordinator in rig.coordinators[:-1]:
         coordinator.close_connection()
     gateway.deliver_packet(packet)
     rig.advance_time(1.5)
-    assert [proof.source for proof in gateway.radio_packets[6:]] == [rig.coordinators[-1].short_address]
+    assert rig.coordinators[-1].member_packets == [packet] * 7
 
 
 @pytest.mark.slow

@@ -1,6 +1,7 @@
 """P5 for ordinary LXMF clients, whose packets carry no member tag."""
 
 from itertools import product
+from random import Random
 
 import pytest
 from support.gateway_rig import create_attached_rig
@@ -145,7 +146,7 @@ def test_path_owner_forwards_replies_of_equal_size_to_a_moved_handheld():
     server = rig.gateways[1]
     server.attach_handheld(handheld)
     rig.advance_time(12)
-    send_data(server, handheld, generate_identity(rig.random))
+    send_data(server, handheld, generate_identity(Random("stranger")))  # `rig.random` also made the members.
     for _ in range(3):
         is_data_admitted(rig, handheld)
         rig.advance_time(11)

@@ -1,21 +1,19 @@
-"""The copies of SOS alerts that gateways keep for a coordinator with an empty log and no peer."""
+"""The gateways' stores give a coordinator with an empty log and no peer each SOS."""
 
 from random import Random
-from unittest.mock import Mock
 
 import pytest
 from support.membership import revoke_node
 from support.simulation import call_node, create_simulation
+from support.stream_log import list_stored_parts
 
-from ridgemesh.gateway.alert_cache import ALERT_COUNT_MAX, COPY_LIFETIME_TICKS, AlertCache
-from ridgemesh.gateway.whitelist.journal import Journal
-from ridgemesh.incident.alert_backup import REFRESH_INTERVAL_S
-from ridgemesh.incident.messages import DATA_BYTES_MAX
 from ridgemesh.incident.sos import SosService
+from ridgemesh.incident.streams.sealing import OutdatedRosterError
 from ridgemesh.messaging.model import Location, get_notice
 from ridgemesh.messaging.store.database import open_database
 from ridgemesh.messaging.store.positions import Position
-from ridgemesh.testbed.sim.flash import SimulatedFlash
+
+REPAIR_TIME_S = 60.0  # Until a gateway has an SOS again.
 
 
 def create_district(**options):
@@ -42,7 +40,7 @@ def list_alerts(node):
 
 
 def change_shift(simulation, *other_stopped_nodes):
-    """Stop every handheld, so that no repetition helps, and return the second coordinator's alerts."""
+    """Stop every handheld, so that no repetition helps, and return the second coordinator's active alerts."""
     day, night = simulation.coordinators
     for node in day, *simulation.handhelds, *other_stopped_nodes:
         simulation.crash_node(node)
@@ -50,7 +48,7 @@ def change_shift(simulation, *other_stopped_nodes):
     night.host.database = open_database(":memory:")
     simulation.restart_node(night)
     simulation.advance_time(20)
-    return list_alerts(night)
+    return [alert for alert in list_alerts(night) if not alert.end]
 
 
 @pytest.mark.slow
@@ -81,16 +79,16 @@ def test_restarted_gateway_gets_the_copy_again():
     send_proven_alert(simulation, sender)
     simulation.crash_node(gateway, "empty")
     simulation.restart_node(gateway)
-    simulation.advance_time(REFRESH_INTERVAL_S + 10)
+    simulation.advance_time(REPAIR_TIME_S + 10)
     assert len(change_shift(simulation)) == 1
 
 
-def test_long_text_is_truncated_until_a_peer_supplies_it():
+def test_long_text_is_whole_and_shown_once():
     simulation, text = create_district(), Random(1).randbytes(500).hex()
     send_proven_alert(simulation, simulation.handhelds[0], text)
-    simulation.advance_time(REFRESH_INTERVAL_S)
+    simulation.advance_time(REPAIR_TIME_S)
     (alert,) = change_shift(simulation)
-    assert len(get_notice(alert.message).text) > 20 and text.startswith(get_notice(alert.message).text)
+    assert get_notice(alert.message).text == text
     simulation.restart_node(simulation.coordinators[0])
     simulation.advance_time(30)
     for node in simulation.coordinators:
@@ -105,7 +103,7 @@ def test_many_alerts_of_one_sender_evict_no_other():
     for index in range(45):
         send_proven_alert(simulation, second, Random(index).randbytes(30).hex())
     senders = [alert.message.sender for alert in change_shift(simulation)]
-    assert sorted(senders) == sorted([first.address, second.address, second.address])
+    assert sorted(senders) == sorted([first.address, *[second.address] * 45])
 
 
 def test_gateway_and_revoked_coordinator_cannot_read_a_copy():
@@ -115,9 +113,11 @@ def test_gateway_and_revoked_coordinator_cannot_read_a_copy():
     revoke_node(simulation, night)
     simulation.advance_time(300)
     send_proven_alert(simulation, simulation.handhelds[0])
-    (copy,) = gateway.node.boundary._alerts._read_copies()
-    assert simulation.handhelds[0].address not in copy.content
-    night.node._alert_backup.receive_copy(copy.content)
+    parts = list_stored_parts(gateway)
+    assert parts and gateway.host.log_flash.data.find(simulation.handhelds[0].address) < 0
+    for part in parts:
+        with pytest.raises(OutdatedRosterError):
+            night.node.replica.reader._sealer.open_record([part])
     assert (len(list_alerts(day)), list_alerts(night)) == (1, [])
 
 
@@ -131,43 +131,10 @@ def test_copy_survives_a_restart_of_its_gateway_while_no_coordinator_runs():
     simulation.wait_until(lambda: list_alerts(night), 20)
 
 
-def test_gateway_that_missed_the_removals_loses_its_copy_when_it_returns():
+def test_gateway_that_missed_the_closure_gets_it_when_it_returns():
     simulation = create_district()
     notice_id = send_proven_alert(simulation, simulation.handhelds[0])
     simulation.apply_event("uplink_outage", node="gateway0", duration_s=300)
     call_service(simulation.coordinators[0], SosService.close_alert, notice_id)
-    simulation.advance_time(330 + REFRESH_INTERVAL_S)
+    simulation.advance_time(330 + REPAIR_TIME_S)
     assert change_shift(simulation) == []
-
-
-class CacheRig:
-    def __init__(self):
-        self.flash, self._channel = SimulatedFlash(), Mock(**{"send_message.return_value": True})
-        self.journal = Journal(self.flash, 1, b"")
-        self.cache = AlertCache(self.flash, self.journal, self._channel)
-
-    def list_copies(self):
-        self._channel.reset_mock()
-        self.cache.receive_message(1, b"", 0)
-        return [call.args[2] for call in self._channel.send_message.call_args_list]
-
-
-def test_cache_keeps_the_newest_copies_until_they_expire():
-    rig, copies = CacheRig(), [bytes([index]) * DATA_BYTES_MAX for index in range(1, 160)]
-    for content in *copies, copies[-1], copies[-2][:6]:
-        rig.cache.receive_message(1, content, 0)
-    rig.flash.lose_power(Random(1))
-    for _ in range(COPY_LIFETIME_TICKS):
-        assert rig.list_copies() == [*copies[-ALERT_COUNT_MAX:-2], copies[-1]]
-        rig.journal.advance_tick()
-    assert rig.list_copies() == []
-
-
-def test_refreshes_keep_a_copy_with_one_renewal_an_hour():
-    rig, content = CacheRig(), bytes(range(100))
-    for _ in range(10 * 12):
-        rig.cache.receive_message(1, content, 0)
-        rig.journal.advance_tick()
-        assert rig.list_copies() == [content]
-    assert rig.cache.written_bytes <= 10 * 2 * 400
-    assert not any(rig.flash.data[8192:951_600])  # The records and announces.

@@ -148,9 +148,11 @@ def test_equal_logs_give_equal_views(seed):
         network.advance_time(random.uniform(20, 60))
         exchange_logs(*coordinators)
     expected = read_views(coordinators[0])
+    # The streams give each coordinator every author's version of an entry.
+    bodies = dict.fromkeys(body for endpoint in coordinators for body in list_log_bodies(endpoint.store))
     for index, original in enumerate(coordinators):
         observer = Observer(network, seed, index)
-        steps = [lambda o, body=body: o.merge_entries([body]) for body in list_log_bodies(original.store)]
+        steps = [lambda o, body=body: o.merge_entries([body]) for body in bodies]
         steps += [Observer.update_roster, Observer.reboot_host] * 3
         for perform_step in random.sample(steps, len(steps)):
             perform_step(observer)

@@ -1,6 +1,7 @@
 """The incident log in a simulated district."""
 
 from collections import Counter
+from functools import partialmethod
 from itertools import count
 from random import Random
 from unittest.mock import Mock, create_autospec
@@ -16,11 +17,12 @@ from ridgemesh.backbone.session import UplinkSession
 from ridgemesh.core.errors import InputError
 from ridgemesh.crypto.proof import get_signed_bytes
 from ridgemesh.crypto.stored_proof import StoredProof
+from ridgemesh.gateway.log_store.datagrams import encode_datagrams
 from ridgemesh.incident.groups import GroupService
 from ridgemesh.incident.log_entries import MessageEntry, OutcomeEntry, parse_entry
-from ridgemesh.incident.messages import BatchRequest, encode_message
-from ridgemesh.incident.replica import Replica
 from ridgemesh.incident.sos import SosService
+from ridgemesh.incident.streams.peer_messages import InventoryRequest
+from ridgemesh.incident.streams.replica import StreamReplica
 from ridgemesh.incident.team_status import list_last_contacts
 from ridgemesh.messaging.delivery.records import MessageRecord, encode_record
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, Location, get_notice
@@ -254,10 +256,11 @@ def test_only_coordinators_in_the_roster_can_read_the_log(monkeypatch):
     assert not any(body[24:40] in traffic for (body,) in bodies)
 
     packets.clear()
-    request = encode_message(BatchRequest(1, get_log(base).read_head().digest, [], 4))
+    (request,) = encode_datagrams(InventoryRequest(1, bytes(256)))
     for node in revoked, simulation.gateways[0]:
         member = base.host.membership.roster.find_record(node.address)
         call_node(base, base.node.replica.receive_datagram, member, request)
+    call_node(base, base.node._send_queue.handle_timer)
     assert packets == []
 
 
@@ -305,7 +308,7 @@ def test_entry_that_cannot_be_applied_is_counted_and_blocks_no_other(fault):
 
     assert second.list_inbox_contents() == ["private", "Glove found"]
     status = second.get_node_status()["incident_log"]
-    assert (status["state"], status["entry_count"], status["rejected_entry_count"]) == ("current", 3, 1)
+    assert (status["state"], status["entry_count"], status["rejected_entry_count"]) == ("current", 2, 1)
 
 
 def test_late_merge_keeps_the_written_order_of_orders_and_callouts():
@@ -354,8 +357,10 @@ def test_log_behind_a_slow_uplink_catches_up_and_is_not_current_before(latency_s
 @pytest.mark.slow
 def test_concurrent_entries_cost_one_datagram_for_each_peer(monkeypatch):
     simulation, random, entry_count = create_district(coordinator_count=60), Random(1), 30
-    receive_datagram = create_autospec(Replica.receive_datagram, side_effect=Replica.receive_datagram)
-    monkeypatch.setattr(Replica, "receive_datagram", receive_datagram)
+    receive_datagram = create_autospec(
+        StreamReplica.receive_datagram, side_effect=StreamReplica.receive_datagram
+    )
+    monkeypatch.setattr(StreamReplica, "receive_datagram", receive_datagram)
     for node in random.choices(simulation.coordinators, k=entry_count):
         get_log(node).append_contact(random.randbytes(16), node.host.get_utc_s(), 0)
         node.host.schedule_timer()
@@ -371,9 +376,9 @@ def test_concurrent_entries_cost_one_datagram_for_each_peer(monkeypatch):
 def test_long_texts_need_no_request_unless_a_datagram_is_lost(monkeypatch, lost_index, timeout_s):
     simulation, source, peer = start_slow_catch_up(0.3)
     simulation.advance_time(30)
-    receive_datagram, indexes = Replica.receive_datagram, count()
+    receive_datagram, indexes = StreamReplica.receive_datagram, count()
     monkeypatch.setattr(
-        Replica,
+        StreamReplica,
         "receive_datagram",
         lambda *arguments: next(indexes) == lost_index or receive_datagram(*arguments),
     )
@@ -389,7 +394,7 @@ def test_long_texts_need_no_request_unless_a_datagram_is_lost(monkeypatch, lost_
 @pytest.mark.slow
 def test_no_batch_is_sent_while_the_uplink_is_congested():
     simulation, source, absent = start_slow_catch_up(0.01)
-    is_congested = source.node.replica._server._is_uplink_congested = Mock(return_value=True)
+    is_congested = source.node._send_queue._is_congested = Mock(return_value=True)
     simulation.wait_until(lambda: is_congested.called)
     simulation.advance_time(1)
     assert get_log(absent).read_head().row_id == 0
@@ -408,13 +413,16 @@ def test_log_is_not_current_if_its_only_source_stops_during_the_transfer():
 @pytest.mark.parametrize("seed", [1, *(pytest.param(seed, marks=pytest.mark.slow) for seed in range(2, 41))])
 def test_logs_converge_after_crashes_pauses_partitions_and_disk_losses(seed, monkeypatch):
     """The first coordinator keeps its disk. Disks are lost only if it has a copy of each proven message."""
-    random, sides, send_datagram = Random(seed), {}, CoordinatorNode._send_incident_message
+    random, sides = Random(seed), {}
 
-    def send_unreliably(self, peer, message, now_s):
+    def send_unreliably(self, send_datagram, peer, message, now_s):
         if sides.get(peer) == sides.get(self.messenger.context.short_address) and random.random() > 0.05:
             send_datagram(self, peer, message, now_s)
 
-    monkeypatch.setattr(CoordinatorNode, "_send_incident_message", send_unreliably)
+    for name in "_send_incident_message", "_send_log_datagram":
+        monkeypatch.setattr(
+            CoordinatorNode, name, partialmethod(send_unreliably, getattr(CoordinatorNode, name))
+        )
     simulation = create_district(seed, coordinator_count=4)
     coordinators, runner, faults, sent = simulation.coordinators, simulation.runner, {}, []
     backups = {node: open_database(":memory:") for node in coordinators}

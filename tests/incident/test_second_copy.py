@@ -1,4 +1,4 @@
-"""While a peer is online, nothing is confirmed that is on one coordinator's disk only."""
+"""Nothing is confirmed that is on one coordinator's disk only, while a gateway or a peer can store it."""
 
 import asyncio
 import signal
@@ -14,12 +14,11 @@ from support.command import create_command_district, raise_alert, set_disk_faili
 from support.coordinators import provision_coordinators, wait_for_equal_logs
 from support.membership import revoke_node
 from support.simulation import call_node
+from support.stream_log import has_second_copy
 
 from ridgemesh.daemon.api import replication
 from ridgemesh.daemon.api.http_server import HttpServer
 from ridgemesh.daemon.client import NodeClient
-from ridgemesh.incident.commits import CommitTracker
-from ridgemesh.incident.messages import CommitFragment
 from ridgemesh.incident.sos import SosService
 from ridgemesh.messaging.model import COMMAND_RECIPIENT
 
@@ -50,30 +49,7 @@ def test_message_to_command_is_on_two_disks_when_it_is_delivered(text):
     simulation.advance_time(120)
     message_id = submit_message(handheld, COMMAND_RECIPIENT, text)
     simulation.wait_until(lambda: handheld.get_status(message_id) == "delivered")
-    assert peer.list_inbox_contents() == [text]
-
-
-def test_duplicate_is_not_proven_before_a_peer_that_has_since_connected_has_it():
-    simulation = create_command_district()
-    (base, peer), handheld = simulation.coordinators, simulation.handhelds[0]
-    simulation.crash_node(peer)
-    dispatcher = base.node._transport.dispatcher
-    dispatcher.schedule_delivery = Mock()
-    receive_packet = base.node._transport._receive_delivery = Mock(
-        wraps=base.node._transport._receive_delivery
-    )
-    submit_message(handheld, COMMAND_RECIPIENT, "Glove found")
-    simulation.wait_until(lambda: dispatcher.schedule_delivery.called)
-    dispatcher.schedule_delivery.reset_mock()
-    simulation.restart_node(peer)
-    delay_log_messages(simulation, peer, 1)
-    receive_datagram = base.node.replica.receive_datagram = Mock(wraps=base.node.replica.receive_datagram)
-    simulation.wait_until(lambda: receive_datagram.called)
-    gateway, delivery, _ = receive_packet.call_args.args
-    receive_packet(gateway, delivery._replace(delivery_id=1), base.host.now_s)
-    base.host.schedule_timer()
-    simulation.wait_until(lambda: dispatcher.schedule_delivery.called)
-    assert peer.list_inbox_contents() == ["Glove found"]
+    assert has_second_copy(simulation, simulation.coordinators[0], message_id)
 
 
 @pytest.mark.parametrize("fault", ["crash", "disk"])
@@ -154,9 +130,9 @@ def test_one_stalled_reply_does_not_delay_proofs_after_its_peer_has_stopped():
 
 
 @pytest.mark.parametrize("delay_s", [0, 3, 6])
-def test_order_during_a_slow_join_waits_for_the_online_peer(delay_s):
+def test_order_during_a_slow_join_waits_for_a_second_copy(delay_s):
     simulation = create_command_district(latency_s=1)
-    (base, peer), handheld = simulation.coordinators, simulation.handhelds[0]
+    base, handheld = simulation.coordinators[0], simulation.handhelds[0]
     simulation.crash_node(base)
     simulation.advance_time(60)
     simulation.restart_node(base)
@@ -164,7 +140,7 @@ def test_order_during_a_slow_join_waits_for_the_online_peer(delay_s):
     simulation.advance_time(delay_s)
     order_id = submit_message(base, handheld.address, "Return")
     simulation.wait_until(lambda: not base.node.replica.commits.list_pending_keys())
-    assert peer.store.has_outbox_message(order_id)
+    assert has_second_copy(simulation, base, order_id)
 
 
 @pytest.mark.parametrize("is_peer_online", [True, False])
@@ -177,25 +153,17 @@ def test_order_during_a_slow_join_has_a_second_copy_when_the_request_returns(is_
     simulation.restart_node(base)
     order_id, start_s = submit_message(base, handheld.address, "Return"), simulation.scheduler.now_s
     assert post_order(base.node.replica.commits, partial(simulation.advance_time, 1)) == 200
-    assert peer.store.has_outbox_message(order_id) == is_peer_online
+    assert has_second_copy(simulation, base, order_id)
     assert simulation.scheduler.now_s < start_s + 60
 
 
-def test_long_order_has_a_second_copy_at_a_peer_whose_fetch_makes_no_progress():
+def test_long_orders_have_a_second_copy_while_a_peers_fetch_makes_no_progress():
     simulation = create_command_district()
     (base, peer), handheld = simulation.coordinators, simulation.handhelds[0]
-    peer.node.replica._fetcher.receive_fragment = Mock()
+    peer.node.replica.follower.receive_response = Mock()
     order_ids = [submit_message(base, handheld.address, LONG_TEXT * 4) for _ in range(40)]
     simulation.wait_until(lambda: not base.node.replica.commits.list_pending_keys())
-    assert all(map(peer.store.has_outbox_message, order_ids))
-
-
-@pytest.mark.parametrize("received", ["a0 a2", "a1 a2", "a0 a1 b2", "a0 b1 a2"])
-def test_fragments_with_a_gap_form_no_entry(received):
-    commits = CommitTracker(Mock(), Mock(), Mock(), Mock())
-    names = [*received.encode().split(), b"a0", b"a1", b"a2"]
-    fragments = [CommitFragment(name[:1], int(name[1:]), name.endswith(b"2"), name) for name in names]
-    assert list(filter(None, (commits.assemble_entry(1, fragment) for fragment in fragments))) == [b"a0a1a2"]
+    assert all(has_second_copy(simulation, base, order_id) for order_id in order_ids)
 
 
 def submit_after_restart(simulation, timeout_s=60):
@@ -207,14 +175,14 @@ def submit_after_restart(simulation, timeout_s=60):
     return order_id
 
 
-def test_restarted_coordinator_waits_for_a_peer_that_was_slow_also_after_it_was_off():
+def test_restarted_coordinator_gets_a_second_copy_beside_a_slow_peer_also_after_it_was_off():
     simulation = create_command_district(startup_s=0)
     base, peer = simulation.coordinators
     simulation.wait_until(lambda: peer.node)
     delay_log_messages(simulation, peer, 9)
     simulation.advance_time(120)
     simulation.crash_node(base)
-    assert peer.store.has_outbox_message(submit_after_restart(simulation))
+    assert has_second_copy(simulation, base, submit_after_restart(simulation))
     simulation.crash_node(peer)
     for timeout_s in 60, 35:
         simulation.crash_node(base)
@@ -223,10 +191,10 @@ def test_restarted_coordinator_waits_for_a_peer_that_was_slow_also_after_it_was_
     simulation.restart_node(peer)
     delay_log_messages(simulation, peer, 9)
     simulation.advance_time(70)
-    assert peer.store.has_outbox_message(submit_after_restart(simulation))
+    assert has_second_copy(simulation, base, submit_after_restart(simulation))
 
 
-def test_restarted_coordinator_waits_for_a_slow_peer_that_it_has_not_measured():
+def test_restarted_coordinator_gets_a_second_copy_beside_a_slow_peer_that_it_has_not_measured():
     simulation = create_command_district()
     (base, peer), handheld = simulation.coordinators, simulation.handhelds[0]
     simulation.crash_node(base)
@@ -234,22 +202,22 @@ def test_restarted_coordinator_waits_for_a_slow_peer_that_it_has_not_measured():
     simulation.restart_node(base)
     order_id = submit_message(base, handheld.address, "Return")
     simulation.wait_until(lambda: not base.node.replica.commits.list_pending_keys())
-    assert peer.store.has_outbox_message(order_id)
+    assert has_second_copy(simulation, base, order_id)
 
 
-def test_restarted_coordinator_waits_for_a_slow_peer_if_the_fast_one_stops():
+def test_restarted_coordinator_gets_a_second_copy_beside_a_slow_peer_if_the_fast_one_stops():
     simulation = create_command_district(3)
     base, fast_peer, slow_peer = simulation.coordinators
     simulation.crash_node(base, "empty")
     delay_log_messages(simulation, slow_peer, 18)  # A first reply takes three round trips of 6 s.
     simulation.advance_time(7)
     simulation.restart_node(base)
-    simulation.wait_until(lambda: base.node.replica.commits.online_peers)
+    simulation.wait_until(lambda: base.node.replica.publisher.list_online_peers(base.host.now_s))
     simulation.advance_time(3)
     simulation.crash_node(fast_peer)
     order_id = submit_message(base, simulation.handhelds[0].address, "Return")
     simulation.wait_until(lambda: not base.node.replica.commits.list_pending_keys())
-    assert slow_peer.store.has_outbox_message(order_id)
+    assert has_second_copy(simulation, base, order_id)
 
 
 def test_lone_coordinator_whose_uplink_keeps_reconnecting_confirms_an_order():
@@ -265,13 +233,14 @@ def test_lone_coordinator_whose_uplink_keeps_reconnecting_confirms_an_order():
     simulation.wait_until(lambda: not base.node.replica.commits.list_pending_keys(), 15)
 
 
-def test_lone_coordinator_sends_an_order_and_an_acknowledgement_while_it_waits_for_a_peer():
+def test_lone_coordinator_sends_an_order_and_an_acknowledgement_while_it_waits_for_a_second_copy():
     simulation = create_command_district()
     (base, peer), handheld = simulation.coordinators, simulation.handhelds[0]
     notice_id = raise_alert(simulation, handheld)
     for node in base, peer:
         simulation.crash_node(node)
     simulation.restart_node(base)
+    base.node.replica.writer.receive_result = Mock()
     call_node(base, SosService(base.node.messenger).acknowledge_alert, notice_id)
     submit_message(base, handheld.address, "Stay there")
     simulation.wait_until(lambda: len(handheld.list_inbox_contents()) == 2, 15)
@@ -299,7 +268,7 @@ def test_lone_coordinator_whose_uplink_is_reset_at_intervals_proves_a_message(la
     assert handheld.get_status(message_id) == "delivered"
 
 
-def test_coordinator_with_an_unstable_uplink_waits_for_a_slow_peer_that_it_has_not_heard():
+def test_coordinator_with_an_unstable_uplink_gets_a_second_copy_beside_a_slow_peer_that_it_has_not_heard():
     simulation = create_command_district()
     (base, peer), handheld = simulation.coordinators, simulation.handhelds[0]
     for node in base, peer:
@@ -317,7 +286,7 @@ def test_coordinator_with_an_unstable_uplink_waits_for_a_slow_peer_that_it_has_n
     simulation.wait_until(lambda: base.node.has_uplink)
     order_id = submit_message(base, handheld.address, "Return")
     simulation.wait_until(lambda: not base.node.replica.commits.list_pending_keys())
-    assert peer.store.has_outbox_message(order_id)
+    assert has_second_copy(simulation, base, order_id)
 
 
 def disconnect_uplink(simulation, node, duration_s):
@@ -332,9 +301,9 @@ def wait_for_uplink_state(simulation, node, state):
 
 
 @pytest.mark.parametrize("is_started_offline", [False, True])
-def test_order_during_the_registration_after_an_outage_waits_for_the_online_peer(is_started_offline):
+def test_order_during_the_registration_after_an_outage_waits_for_a_second_copy(is_started_offline):
     simulation = create_command_district(latency_s=1)
-    (base, peer), handheld = simulation.coordinators, simulation.handhelds[0]
+    base, handheld = simulation.coordinators[0], simulation.handhelds[0]
     if is_started_offline:
         simulation.crash_node(base)
         simulation.restart_node(base)
@@ -344,7 +313,7 @@ def test_order_during_the_registration_after_an_outage_waits_for_the_online_peer
     wait_for_uplink_state(simulation, base, "registering")
     order_id = submit_message(base, handheld.address, "Return")
     assert post_order(base.node.replica.commits, partial(simulation.advance_time, 1)) == 200
-    assert peer.store.has_outbox_message(order_id)
+    assert has_second_copy(simulation, base, order_id)
 
 
 def test_order_is_confirmed_while_the_hub_accepts_connections_and_does_not_answer():
@@ -362,38 +331,33 @@ def test_order_is_confirmed_while_the_hub_accepts_connections_and_does_not_answe
     [
         (1, "Glove found"),
         (1, LONG_TEXT),
-        pytest.param(
-            2,
-            "Glove found",
-            marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="a proof's wait is bounded"),
-        ),
+        (2, "Glove found"),
     ],
     ids=["short", "fragmented", "proof_after_two_outages"],
 )
-def test_proof_that_an_outage_has_delayed_waits_for_the_online_peer(outage_count, text):
+def test_proof_that_an_outage_has_delayed_waits_for_a_second_copy(outage_count, text):
     simulation = create_command_district(startup_s=0)
     (base, peer), handheld = simulation.coordinators, simulation.handhelds[0]
     simulation.wait_until(lambda: peer.node)
     delay_log_messages(simulation, peer, 4)
     simulation.advance_time(120)
-    replica, track_entries = base.node.replica, base.node.replica.commits.track_entries
+    transport = base.node._transport
 
-    def lose_connection(now_s):
-        if keys := track_entries(now_s):
-            replica.commits.track_entries = track_entries
-            base.host.close_connection()
-        return keys
+    def lose_connection(*arguments):
+        del transport._send_proof
+        base.host.close_connection()
+        transport._send_proof(*arguments)
 
-    replica.commits.track_entries = lose_connection
+    transport._send_proof = lose_connection
     message_id = submit_message(handheld, COMMAND_RECIPIENT, text)
-    simulation.wait_until(lambda: replica.commits.track_entries is not lose_connection)
+    simulation.wait_until(lambda: transport._send_proof is not lose_connection)
     disconnect_uplink(simulation, base, 30)
     if outage_count == 2:
         with patch.object(peer.node.replica, "receive_datagram"):
             wait_for_uplink_state(simulation, base, "ready")
             disconnect_uplink(simulation, base, 40)
     simulation.wait_until(lambda: handheld.get_status(message_id) == "delivered")
-    assert peer.list_inbox_contents() == [text]
+    assert has_second_copy(simulation, simulation.coordinators[0], message_id)
 
 
 @pytest.mark.parametrize(
@@ -429,7 +393,7 @@ def test_lone_coordinator_with_an_unstable_uplink_proves_an_sos_in_bounded_time(
         simulation.advance_time(uptime_s)
 
 
-@pytest.mark.parametrize("is_revoked", [False, True], ids=["member", "revoked_before_the_handover"])
+@pytest.mark.parametrize("is_revoked", [False, True], ids=["member", "revoked"])
 def test_message_that_only_one_coordinator_has_proven_reaches_its_peer(is_revoked):
     simulation = create_command_district()
     (day, night), handheld = simulation.coordinators, simulation.handhelds[0]

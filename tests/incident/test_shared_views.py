@@ -30,8 +30,8 @@ from ridgemesh.incident.callouts import answer_callout, list_answers
 from ridgemesh.incident.groups import GroupService
 from ridgemesh.incident.incidents import close_incident, open_incident, resolve_incident
 from ridgemesh.incident.markers import list_markers, remove_marker
-from ridgemesh.incident.replica import Replica
 from ridgemesh.incident.sos import SosService
+from ridgemesh.incident.streams.replica import StreamReplica
 from ridgemesh.incident.team_changes import TEAM_EXPIRY_S, TeamService
 from ridgemesh.incident.team_snapshot import TeamSnapshot
 from ridgemesh.incident.team_status import list_last_contacts
@@ -288,13 +288,7 @@ def test_timeline_has_one_event_for_a_resent_callout_and_for_each_answer(rig):
         ("Subject found", 5),
         (Location(46.5, 7.5), 5),
         ("Subject found", 0.5),
-        pytest.param(
-            Location(46.5, 7.5),
-            0.5,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="a difference of up to 1 s gets no log entry"
-            ),
-        ),
+        (Location(46.5, 7.5), 0.5),
     ],
     ids=["text", "position", "subsecond", "position_within_a_second"],
 )
@@ -320,22 +314,14 @@ def test_coordinators_with_nearly_equal_clocks_have_equal_reception_times(coordi
 
 @pytest.mark.parametrize(
     "content",
-    [
-        "Subject found",
-        pytest.param(
-            Location(46.5, 7.5),
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="logs with equal digests exchange no entry"
-            ),
-        ),
-    ],
+    ["Subject found", Location(46.5, 7.5)],
     ids=["text", "position_in_a_partition"],
 )
 def test_coordinators_that_logged_only_the_same_message_in_a_partition_agree_on_its_time(content):
     simulation = create_command_district()
     day, night = simulation.coordinators
     night.host.utc_error_s -= 300
-    with patch.object(Replica, "receive_datagram"):
+    with patch.object(StreamReplica, "receive_datagram"):
         message_id = submit_message(simulation.handhelds[0], COMMAND_RECIPIENT, content)
         simulation.advance_time(60)
     simulation.advance_time(300)

@@ -6,8 +6,6 @@ import pytest
 from support.command import create_command_district, submit_message
 from support.membership import revoke_node
 
-from ridgemesh.messaging.store.log_rows import save_peer_round_trip
-
 EXPIRY_S = 120
 
 
@@ -123,8 +121,6 @@ def test_returning_author_waits_for_a_peer_that_has_become_slow():
 )
 def test_coordinator_that_has_just_connected_reports_an_expiry_in_time(delay_s_max):
     rig = OrderRig()
-    with rig.author.store.open_transaction():
-        save_peer_round_trip(rig.author.store, 10)
     for node in rig.author, rig.peer:
         rig.simulation.crash_node(node)
     rig.advance_to(EXPIRY_S + 60)

@@ -10,14 +10,12 @@ from support.messaging import MemberNetwork
 from support.simulation import call_node, create_chain
 
 from ridgemesh.core.payloads import COMMAND_ADDRESS
-from ridgemesh.crypto.envelope import Label
 from ridgemesh.crypto.roster import Role
 from ridgemesh.daemon.feeds.cot_feed import CotFeed
 from ridgemesh.daemon.feeds.sources import FeedArbiter
 from ridgemesh.daemon.feeds.tracks import TrackQuery
-from ridgemesh.gateway.alert_cache import ALERT_COUNT_MAX
-from ridgemesh.incident.alert_backup import compute_end_id
 from ridgemesh.incident.groups import GroupService
+from ridgemesh.incident.log import ALARM_AGE_S_MAX
 from ridgemesh.incident.log_entries import MessageEntry
 from ridgemesh.incident.sos import SOS_EXPIRY_S, SosService
 from ridgemesh.incident.team_changes import TeamService
@@ -107,16 +105,6 @@ def test_copy_is_readable_after_its_coordinator_is_revoked():
     assert list_states(night.node) == ["open"]
 
 
-def test_copy_of_another_entry_than_an_sos_is_ignored():
-    simulation = create_day_shift(startup_s=10)
-    base = simulation.coordinators[0]
-    plaintext = encode_record(MessageRecord(1, 1, False, "All found"))
-    entry = MessageEntry(simulation.handhelds[0].address, [(bytes(32), COMMAND_RECIPIENT)], plaintext, 1.0)
-    backup = base.node._alert_backup
-    backup.receive_copy(bytes(6) + backup._derive_keys()[0].encrypt_envelope(entry.encode(), Label.PROMPT))
-    assert base.list_inbox_contents() == []
-
-
 @pytest.mark.slow
 def test_each_sos_has_a_copy_at_the_only_gateway_that_is_online():
     simulation = create_day_shift(gateway_count=12, links=create_chain("handheld0", "gateway0", "handheld1"))
@@ -133,7 +121,9 @@ def test_acknowledged_sos_keeps_its_copy_behind_many_newer_ones():
     call_node(day, SosService(day.node.messenger).acknowledge_alert, raise_alert(simulation, casualty))
     add_cancelled_alerts(day.node.messenger, other.address, 50)
     simulation.advance_time(70)
-    assert start_next_shift(simulation) == ["open"]
+    start_next_shift(simulation)
+    alerts = SosService(simulation.coordinators[1].node.messenger).list_active_alerts()
+    assert [(alert.sender, alert.state) for alert in alerts] == [(casualty.address, "acknowledged")]
 
 
 @pytest.mark.parametrize(("end", "newer_count"), [("cancel", 50), ("close", 0), ("revoke and close", 0)])
@@ -183,7 +173,7 @@ def test_sos_is_open_after_its_closure_has_failed_and_can_be_acknowledged_again(
     if failure == "revocation":
         rig.network.revoke_member(rig.other)
     rig.network.advance_time(SOS_EXPIRY_S if failure == "expiry" else 10)
-    assert list_states(rig.base) == ["closed"]
+    assert list_states(rig.base) == ["closed" if failure == "expiry" else "open"]
     rig.sender.is_online = rig.sender.has_route = True
     rig.sender.messenger.send_message(COMMAND_RECIPIENT, "Still here", rig.network.now_s)
     rig.network.advance_time(10)
@@ -297,24 +287,10 @@ def test_copy_at_a_gateway_that_was_off_does_not_reopen_an_sos(expected, is_stal
     for node in day, simulation.gateways[0]:
         simulation.crash_node(node)
     simulation.restart_node(simulation.gateways[is_stale_copy_first])
-    assert start_next_shift(simulation) == ["open"] * is_stale_copy_first
-    assert night.node.messenger.log.read_head().row_id == is_stale_copy_first
+    assert start_next_shift(simulation) == ["open" if is_stale_copy_first else expected]
     simulation.restart_node(simulation.gateways[not is_stale_copy_first])
     simulation.advance_time(120)
     assert list_states(night.node) == [expected]
-
-
-def test_end_under_an_earlier_command_key_is_ignored():
-    simulation = create_day_shift()
-    (day, night), sender = simulation.coordinators, simulation.handhelds[0]
-    notice_id, backup = raise_alert(simulation, sender), day.node._alert_backup
-    revoke_node(simulation, night, publisher=day)
-    simulation.advance_time(10)
-    plaintext = encode_record(MessageRecord(1, 1, True, Notice(NoticeKind.SOS_CANCEL, notice_id)))
-    body = MessageEntry(sender.address, [(bytes(32), COMMAND_RECIPIENT)], plaintext, 1.0).encode()
-    for key, expected in zip(reversed(backup._derive_keys()), ["open", "cancelled"], strict=True):
-        backup.receive_copy(compute_end_id(notice_id) + key.encrypt_envelope(body, Label.PROMPT))
-        assert list_states(day.node) == [expected]
 
 
 @pytest.mark.parametrize("change", ["revocation", "new team"])
@@ -446,43 +422,16 @@ def end_alert_while_a_gateway_is_off(simulation):
 def test_end_has_a_copy_after_many_earlier_alerts():
     simulation = create_day_shift(gateway_count=2)
     day = simulation.coordinators[0]
-    add_cancelled_alerts(day.node.messenger, simulation.handhelds[1].address, 2 * ALERT_COUNT_MAX)
+    add_cancelled_alerts(day.node.messenger, simulation.handhelds[1].address, 240)
     end_alert_while_a_gateway_is_off(simulation)
     simulation.crash_node(day)
     simulation.restart_node(simulation.gateways[1])
-    assert start_next_shift(simulation) == ["cancelled"]
-
-
-def test_ends_do_not_evict_the_copy_of_an_active_sos():
-    simulation = create_day_shift()
-    day, (casualty, other) = simulation.coordinators[0], simulation.handhelds
-    notice_id = raise_alert(simulation, casualty)
-    cache = simulation.gateways[0].node.boundary._alerts
-    for index in range(ALERT_COUNT_MAX + 5):
-        for kind in NoticeKind.SOS, NoticeKind.SOS_CANCEL:
-            entry = create_notice_entry(day.node.messenger, other.address, kind, index)
-            day.node.messenger.merge_entries([entry])
-            day.node.messenger.alert_notice_count += 1  # As for a notice that it receives itself.
-            day.host.schedule_timer()
-            simulation.advance_time(0.2)
-            assert any(copy.content.startswith(notice_id) for copy in cache._read_copies())
-    assert len(list(cache._read_copies())) >= ALERT_COUNT_MAX - 1
+    assert set(start_next_shift(simulation)) == {"cancelled"}
+    assert not SosService(simulation.coordinators[1].node.messenger).list_active_alerts()
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize(
-    "revoked_index",
-    [
-        2,
-        pytest.param(
-            0,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="a revoked coordinator could have forged the end"
-            ),
-        ),
-    ],
-    ids=["another", "only_witness"],
-)
+@pytest.mark.parametrize("revoked_index", [2, 0], ids=["another", "only_witness"])
 def test_ended_sos_stays_ended_after_a_coordinator_is_revoked(revoked_index):
     simulation = create_day_shift(coordinator_count=3, gateway_count=2)
     day, night, spare = simulation.coordinators
@@ -737,7 +686,7 @@ def test_contact_before_a_night_without_power_reopens_no_sos(rig, is_author_revo
     """The steady clock omits that night, so the closure seems to have expired before the contact."""
     rig.other.reboot_host()
     expire_closure(rig, False)
-    rig.other.clock_error_s = 86_400
+    rig.other.clock_error_s = 86_400 + is_author_revoked * ALARM_AGE_S_MAX  # A recent closure would be void.
     rig.other.reboot_host()
     if is_author_revoked:
         rig.network.revoke_member(rig.base)
@@ -956,3 +905,16 @@ def test_closure_of_an_earlier_sos_does_not_read_as_that_of_the_active_one(rig):
         rig.call_service(rig.base, SosService.close_alert, notice_id)
         (closure,) = list_received_copies(rig.teammate.store, NoticeKind.SOS_CLOSE, notice_id)
         assert get_notice(closure).text == expected
+
+
+def test_coordinator_with_an_empty_log_closes_a_reopened_sos_at_a_teammate(rig):
+    rig.other.is_online = False
+    notice_id = rig.send_alert(COMMAND_RECIPIENT, rig.teammate)
+    reopen_alert(rig, notice_id)
+    rig.call_service(rig.base, SosService.acknowledge_alert, notice_id)
+    rig.base.is_online, rig.other.is_online = False, True
+    rig.network.advance_time(3000)
+    assert (list_states(rig.other), list_states(rig.teammate)) == (["open"], ["acknowledged"])
+    rig.sender.is_online = False
+    rig.call_service(rig.other, SosService.close_alert, notice_id)
+    assert list_states(rig.other) == list_states(rig.teammate) == ["closed"]

@@ -1,5 +1,6 @@
 """Who sends a stopped author's orders and feeds the maps, with failing disks and wrong clocks."""
 
+from collections import Counter
 from random import Random
 from unittest.mock import Mock
 
@@ -140,16 +141,23 @@ def test_orders_from_before_and_after_a_clock_correction_keep_their_lifetimes_at
 
 def test_long_submission_is_not_uploaded_for_coordinators_that_are_off():
     simulation = create_command_district(3)
-    author, _, absent = simulation.coordinators
+    author, peer, absent = simulation.coordinators
     for node in absent, author:
         simulation.crash_node(node)
     simulation.restart_node(author)
     simulation.advance_time(20)
-    send_datagram = author.node.replica._send_datagram = Mock(wraps=author.node.replica._send_datagram)
+    send_datagram = author.node._channel.send_message = Mock(wraps=author.node._channel.send_message)
     submit_message(author, simulation.handhelds[0].address, Random(1).randbytes(2000).hex())
     simulation.advance_time(5)
     datagrams = [call.args for call in send_datagram.call_args_list]
-    assert sum(len(data) for peer, data, _ in datagrams if peer == absent.host.membership.short_address) < 500
+    sizes_bytes = Counter()
+    for recipient, _, data, _ in datagrams:
+        sizes_bytes[recipient] += len(data)
+    assert (
+        sizes_bytes[absent.host.membership.short_address]
+        < 500
+        < sizes_bytes[peer.host.membership.short_address]
+    )
 
 
 def test_resumed_peer_with_a_fast_clock_takes_over_an_order_from_its_pause():

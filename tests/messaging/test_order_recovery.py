@@ -3,6 +3,7 @@
 from unittest.mock import Mock, patch
 
 import pytest
+from support.command import list_log_bodies
 from support.messaging import MemberNetwork
 
 from ridgemesh.cli.output import format_inbox_message
@@ -20,7 +21,6 @@ from ridgemesh.messaging.model import COMMAND_RECIPIENT, Location
 from ridgemesh.messaging.notices import resend_message
 from ridgemesh.messaging.store.conversations import list_conversation_messages
 from ridgemesh.messaging.store.database import open_database
-from ridgemesh.messaging.store.log_rows import EMPTY_PREFIX
 from ridgemesh.messaging.store.positions import Position, list_newest_positions, list_track
 
 DAY_S = 86_400
@@ -42,8 +42,7 @@ def list_texts(endpoint, peer):
 
 
 def copy_log(source, destination):
-    log = source.messenger.log
-    bodies = log.read_batch(EMPTY_PREFIX, log.read_head(), 10**6).bodies
+    bodies = list_log_bodies(source.store)
     clock_offset_s = destination.messenger.context.clock.get_offset_s()
     destination.messenger.log.merge_entries(bodies, destination.get_utc_s(), clock_offset_s)
 

@@ -30,8 +30,6 @@ class Host:
 
     hub_count = 1
 
-    is_congested = False
-
     def __init__(self, backbone, connection_id, identity, membership):
         self.backbone, self.connection_id, self.identity = backbone, connection_id, identity
         self._events, self.sent_packets = [], []
@@ -51,6 +49,9 @@ class Host:
     def open_connection(self, hub_index):
         self.backbone.call_later(LATENCY_S, self.backbone.hub.add_connection, self.connection_id)
         self.backbone.call_later(LATENCY_S, lambda now_s: self.node.handle_uplink_connected(now_s))
+
+    def is_congested(self):
+        return False
 
     def send_bytes(self, data):
         self.sent_packets += map(parse_packet, FrameSplitter().split_packets(data))

@@ -23,9 +23,6 @@ ADDITIONS_ARE_ORDERED = pytest.mark.xfail(
 REQUESTS_ARE_SPREAD = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="only a rejected emergency expedites the update"
 )
-COPIES_NEED_AN_ACCEPTED_KEY = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a coordinator reads gateways' copies under four command keys"
-)
 
 
 def send_sos(handheld):
@@ -150,7 +147,7 @@ def revoke_provers(monkeypatch, revocation_count, seed=1):
     return simulation
 
 
-@pytest.mark.parametrize("revocation_count", [3, pytest.param(4, marks=COPIES_NEED_AN_ACCEPTED_KEY)])
+@pytest.mark.parametrize("revocation_count", [3, 4])
 def test_gateway_copy_of_an_sos_after_separate_revocations(monkeypatch, revocation_count):
     simulation = revoke_provers(monkeypatch, revocation_count)
     for handheld in simulation.handhelds:
@@ -159,7 +156,7 @@ def test_gateway_copy_of_an_sos_after_separate_revocations(monkeypatch, revocati
     assert count_alerts(simulation.coordinators[0]) == 3
 
 
-@pytest.mark.parametrize("revocation_count", [3, pytest.param(4, marks=COPIES_NEED_AN_ACCEPTED_KEY)])
+@pytest.mark.parametrize("revocation_count", [3, 4])
 def test_repeated_sos_is_on_time_after_separate_revocations(monkeypatch, revocation_count):
     simulation = revoke_provers(monkeypatch, revocation_count)
     simulation.advance_time(180)

@@ -144,7 +144,7 @@ class Gateway(HubClient):
         self.short_address = short_address
         self.address = rig.identities[short_address].address
         self.random = rig.random
-        self.flash = SimulatedFlash()
+        self.flash, self.log_flash = SimulatedFlash(), SimulatedFlash()
         self.radio_packets = []
         self.last_relays = {}
         self.start_node()
@@ -165,6 +165,7 @@ class Gateway(HubClient):
             radio_parameters=RadioParameters(),
             uplink=self,
             flash=self.flash,
+            log_flash=self.log_flash,
             read_presigned_announces=lambda offset, size: self.rig.presigned_announces[offset:][:size],
             arena=self.arena,
             node=self,

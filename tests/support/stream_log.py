@@ -1,7 +1,8 @@
-"""A simulated district with the stream log, whose switch must be on."""
+"""Coordinators and the gateways' stores in a simulated district."""
 
-from support.command import submit_message
+from support.command import list_log_bodies, submit_message
 
+from ridgemesh.gateway.log_store.parts import parse_part
 from ridgemesh.messaging.model import COMMAND_RECIPIENT
 from ridgemesh.messaging.store.database import open_database
 
@@ -19,6 +20,26 @@ def get_prover(simulation, sender, message_id):
 
 def get_log_status(node):
     return node.get_node_status()["incident_log"]
+
+
+def list_stored_parts(gateway):
+    ring = gateway.node.boundary._log.store._ring
+    return [parse_part(part) for _, part in ring.iterate_parts(0, ring.end_position)]
+
+
+def has_second_copy(simulation, author, message_id):
+    """Return whether another coordinator's log or a gateway's store has the message at this moment."""
+    bodies = [
+        body for node in simulation.coordinators if node is not author for body in list_log_bodies(node.store)
+    ]
+    for gateway in simulation.gateways:
+        records = {}
+        for part in list_stored_parts(gateway):
+            records.setdefault(part[:4], set()).add(part)
+        for parts in map(list, records.values()):
+            if len(parts) == parts[0].part_count:
+                bodies += (entry.body for entry in author.node.replica.reader._sealer.open_record(parts))
+    return any(message_id in body for body in bodies)
 
 
 def destroy_disk(simulation, node):

@@ -55,13 +55,12 @@ class MessageType(IntEnum):
     ANNOUNCE_SLOT = 13
     GROUP = 14
     HEALTH = 15
-    ALERT_COPY = 16
     PLAN = 29
     MESH_TIME = 30
     TRACE = 31
     RADIO = 32
-    INCIDENT = 48  # Between coordinators. docs/internals/incident-log.md has the layouts.
-    LOG = 49  # The stream log: between coordinators, and between one and a gateway's store.
+    INCIDENT = 48  # Claims of leases. docs/internals/incident-log.md has the layouts.
+    LOG = 49  # The incident log: between coordinators, and between one and a gateway's store.
 
 
 class Message(NamedTuple):

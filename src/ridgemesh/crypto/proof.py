@@ -16,6 +16,7 @@ SHARE_ID_BYTES = 16
 
 _MESSAGE_DOMAIN = b"ridgemesh message 1"
 _PROOF_DOMAIN = b"ridgemesh proof 1"
+SINGLE_COPY_DOMAIN = b"ridgemesh single copy proof 1"
 _SHARE_DOMAIN = b"ridgemesh proof share 1"
 _REFERENCE_MASK = 0xFE
 # The padding byte makes its length differ from `PROOF_BYTES`.
@@ -69,6 +70,12 @@ def create_proof(identity: Identity, message_id: bytes, variant: int = 0) -> byt
     """Sign `message_id`. The low bit of `variant` lets a repeated proof pass radio duplicate filters."""
     reference = get_proof_reference(message_id) | variant & 1
     return bytes([reference]) + identity.sign(get_signed_bytes(message_id))
+
+
+def create_single_copy_proof(identity: Identity, message_id: bytes, variant: int) -> bytes:
+    """Return a proof which also states that only its signer's disk has the message to `command`."""
+    reference = get_proof_reference(message_id) | variant & 1
+    return bytes([reference]) + identity.sign(SINGLE_COPY_DOMAIN + message_id)
 
 
 def parse_proof(payload: bytes) -> tuple[int, bytes]:

@@ -33,7 +33,7 @@ from ridgemesh.daemon.uplink import TcpUplink
 from ridgemesh.daemon.watchdog import run_watchdog
 from ridgemesh.gateway.log_store.store import DEFAULT_STORE_BYTES
 from ridgemesh.node.config import ENDPOINT_ROLES, ROUTER_ROLES
-from ridgemesh.node.context import EndpointPorts, NodeContext, is_stream_log_enabled
+from ridgemesh.node.context import EndpointPorts, NodeContext
 from ridgemesh.node.directory import (
     ProvisionedNode,
     generate_api_token,
@@ -207,8 +207,7 @@ class NodeService:
         flash = log_flash = endpoint = None
         if config.role is Role.GATEWAY:
             flash = resources.enter_context(closing(FileFlash(layout.flash)))
-            if is_stream_log_enabled():
-                log_flash = resources.enter_context(closing(FileFlash(layout.log_store, DEFAULT_STORE_BYTES)))
+            log_flash = resources.enter_context(closing(FileFlash(layout.log_store, DEFAULT_STORE_BYTES)))
         if config.role in ENDPOINT_ROLES:
             from ridgemesh.daemon.host import SystemHost
             from ridgemesh.messaging.store.database import open_database
@@ -249,6 +248,7 @@ class NodeService:
             mailbox.send_position_report,
             self._get_congestion_level,
             config.overdue_after_s,
+            mailbox.log_position,
         )
         if config.gpsd:
             from ridgemesh.daemon.devices.gpsd import PositionTracker

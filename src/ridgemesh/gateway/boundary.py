@@ -20,7 +20,6 @@ from ridgemesh.core.ports import Flash, RadioParameters, UplinkPort
 from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.crypto.identity import Identity
 from ridgemesh.crypto.roster import Role, Roster
-from ridgemesh.gateway.alert_cache import AlertCache
 from ridgemesh.gateway.forwarding.aggregation import FIRST_ID_BYTES_MAX, FirstIdCache, ProofAggregator
 from ridgemesh.gateway.forwarding.backlog import RadioBacklog
 from ridgemesh.gateway.forwarding.inbound import InboundForwarder
@@ -84,12 +83,12 @@ class Boundary:
         radio_parameters: RadioParameters,
         uplink: UplinkPort,
         flash: Flash,
+        log_flash: Flash,
         read_presigned_announces: Callable[[int, int], bytes] | None,
         arena: Arena,
         node: NodePort,
         random: Random,
         now_s: float,
-        log_flash: Flash | None = None,
     ) -> None:
         self.phase = Phase.OFFLINE
         self._node = node
@@ -120,9 +119,8 @@ class Boundary:
         )
         self._replicator = Replicator(arena, self.channel, self._journal, self.whitelist)
         self._pacer = AnnouncePacer(self._session, self.channel, now_s)
-        self._alerts = AlertCache(flash, self._journal, self.channel)
         # Its table of owners comes out of `radio_bytes`, so that the whitelist keeps its capacity.
-        self._log = LogServer(arena, log_flash, self.channel, uplink, random) if log_flash else None
+        self._log = LogServer(arena, log_flash, self.channel, uplink, random)
         self._create_forwarders(arena, radio_parameters, now_s)
 
     def _create_whitelist(self, arena: Arena, short_address: int, radio_bytes: int, now_s: float) -> None:
@@ -223,7 +221,6 @@ class Boundary:
             self._router.dispatcher.timer_s,
             self._peer_query_end_s,
             self._boots.timer_s,
-            self._alerts.timer_s,
             self.whitelist.next_tick_s,
         )
 
@@ -241,7 +238,6 @@ class Boundary:
             self._outbound.handle_expired_delivery(packet, now_s)
         self._attachments.handle_timer(now_s)
         self._paths.handle_timer(now_s)
-        self._alerts.handle_timer(now_s)
         if now_s >= self.whitelist.next_tick_s:
             self._advance_tick(now_s)
 
@@ -256,7 +252,7 @@ class Boundary:
                 "other_version_packets": self.channel.other_version_count,
             },
             "whitelist": self.whitelist.get_status(),
-            **({"log_store": self._log.store.get_status()} if self._log else {}),
+            "log_store": self._log.store.get_status(),
             "outbound": {
                 "forwarded": self._outbound.forwarded_count,
                 "refused": self._outbound.refused_count,
@@ -270,9 +266,7 @@ class Boundary:
                 "announces_requested": self._paths.request_count,
             },
             "flash": {
-                "written_bytes": self._journal.written_bytes
-                + self._announces.written_bytes
-                + self._alerts.written_bytes,
+                "written_bytes": self._journal.written_bytes + self._announces.written_bytes,
                 "syncs": self._journal.sync_count,
                 "errors": self.whitelist.storage_error_count,
             },
@@ -344,7 +338,6 @@ class Boundary:
                 self._outbound.report_lost_connection(now_s)
                 self._outbound.reclaim_contacts(now_s)
             self._paths.start_sweeps(now_s)
-            self._alerts.offer_copies(now_s)
         else:
             self._paths.stop_sweeps(now_s)
 
@@ -408,11 +401,8 @@ class Boundary:
             channel.send_message(
                 sender.short_address, MessageType.MESH_TIME, MESH_TIME_ANSWER.pack(*fields), now_s
             )
-        elif message_type == MessageType.LOG and sender.role is Role.COORDINATOR and self._log:
+        elif message_type == MessageType.LOG and sender.role is Role.COORDINATOR:
             self._log.receive_datagram(sender.short_address, content, now_s)
-        elif message_type == MessageType.ALERT_COPY and sender.role is Role.COORDINATOR:
-            with self._count_storage_errors():
-                self._alerts.receive_message(sender.short_address, content, now_s)
         elif message_type == MessageType.OBSERVATIONS and sender.role is Role.COORDINATOR:
             self._attachments.answer_query(sender.short_address, now_s)
         elif sender.role is Role.GATEWAY:

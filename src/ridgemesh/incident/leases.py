@@ -6,13 +6,29 @@ from collections import OrderedDict
 from collections.abc import Callable, Mapping
 from typing import NamedTuple
 
+from msgspec import Struct
+
 from ridgemesh.core.bounded import insert_bounded
-from ridgemesh.incident.messages import LeaseClaim, LeaseClock
+from ridgemesh.gateway.log_store.messages import Count
 
 CLOCK_TOLERANCE_S = 2.0  # A claim has whole seconds, and takes time to arrive.
 
 _LEASE_COUNT_MAX = 1024
 _OUTBOX_LEASE_ID_BYTES = 2
+
+
+class LeaseClaim(Struct, array_like=True, tag=4):
+    """The sender is doing the task that `lease_id` stands for, such as forwarding the log to a map server."""
+
+    lease_id: bytes
+    utc_s: Count  # For an author's messages, the clock by which they expire. Otherwise the sender's.
+
+
+class LeaseClock(Struct, array_like=True, tag=8):
+    """Repeats the clock of a third coordinator's `LeaseClaim`, and claims nothing."""
+
+    lease_id: bytes
+    utc_s: Count
 
 
 class _Timing(NamedTuple):

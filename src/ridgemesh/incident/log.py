@@ -1,13 +1,12 @@
 """A coordinator's copy of the incident log, and the inbox and outbox rows that follow from it.
 
-The log is a set of entries in local order of arrival. Each row has the digest of the prefix that ends
-with it: the sum of the entries' keys. Equal digests mean equal sets, in whichever order they arrived.
+The log is a set of entries in local order of arrival. Each row has the sum of the keys up to it as its
+digest, so two logs with equal last digests have equal entries.
 """
 
 import math
 from collections.abc import Sequence
 from contextlib import nullcontext, suppress
-from typing import NamedTuple
 
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.core.result_cache import cache_in_simulation
@@ -51,7 +50,7 @@ from ridgemesh.messaging.store.inbox_order import (
     save_inbox_message,
 )
 from ridgemesh.messaging.store.incidents import Incident, create_incident_record
-from ridgemesh.messaging.store.log_rows import EMPTY_DIGEST, EMPTY_PREFIX, LogPosition, LogRow
+from ridgemesh.messaging.store.log_rows import LogPosition, LogRow
 from ridgemesh.messaging.store.logged_contacts import LoggedContact, save_logged_contact
 from ridgemesh.messaging.store.messages import ConstraintError, EncodedMessage, MessageStore
 from ridgemesh.messaging.store.notices import list_sent_copies
@@ -67,34 +66,21 @@ _COPY_COUNT_MAX = 16  # In one entry, which then fills about three packets.
 _READ_ROW_COUNT_MAX = 250
 _CONTACT_INTERVAL_S = 60  # The incident log gets at most one contact of a member in this time.
 _CONTACT_RESOLUTION_S = 5  # Coordinators that hear the same packet then mostly log the same entry.
-_COMPARED_BYTES_MAX = 200  # A commit request may omit a longer message, and with it its reception time.
-_RECEPTION_TOLERANCE_S = 1.0  # Without it, each message would cost an entry for each coordinator.
-_EXACT_COORDINATOR_COUNT_MAX = 20  # With more, the tolerance also applies to other messages than positions.
 
 _Message = InboxMessage | OutboxMessage
-
-
-class LogBatch(NamedTuple):
-    bodies: list[bytes]
-    digest: int  # Of the prefix that ends with the last of `bodies`.
-    is_last: bool
 
 
 class IncidentLog:
     """The log of the coordinator at `own_address`. Call `append_*` in the transaction of the message.
 
     Without `roster` no proof can be verified, so merged outcomes that have one change no outbox row.
-    With `has_streams`, each coordinator gets every version of an entry, and so needs no `ReceptionEntry`.
     """
 
-    def __init__(
-        self, store: MessageStore, own_address: bytes, roster: Roster | None = None, has_streams: bool = False
-    ) -> None:
-        self._has_streams = has_streams
+    def __init__(self, store: MessageStore, own_address: bytes, roster: Roster | None = None) -> None:
         self.change_count = 0  # Rises with each new entry, even if its transaction then fails.
         self.message_change_count = 0  # Likewise, except with contacts, which change no message.
         self.submitted_bytes = 0  # Likewise, with the size of each entry that `append_submission` adds.
-        self.unreplicated_keys: list[bytes] = []  # `CommitTracker` takes them.
+        self.unreplicated_keys: list[bytes] = []  # The replica takes them, and awaits their second disk.
         # The messages that have a logged proof for whose key this node needs a newer roster.
         self.unverifiable_ids: set[bytes] = set()
         self._store = store
@@ -135,23 +121,13 @@ class IncidentLog:
         )
 
     def append_reception(self, message: InboxMessage, plaintext: bytes, is_prompt: bool) -> None:
-        """Call it before `message` is saved. A resend of a saved message gets the time of that row.
-
-        Two entries of one message have equal keys, so only a `ReceptionEntry` makes their logs differ.
-        """
+        """Call it before `message` is saved. A resend of a saved message gets the time of that row."""
         copies, record = [(message.message_id, COMMAND_RECIPIENT)], parse_message_record(plaintext)
         entry = MessageEntry(message.sender, copies, plaintext, message.received_at_s, is_prompt=is_prompt)
         if copy := self._find_other_copy(entry, record):
             entry = entry._replace(saved_at_s=copy.received_at_s)
-        if not self.append_entry(entry):
-            return
-        if copy:
+        if self.append_entry(entry) and copy:
             self.append_entry(_create_contact(message.sender, message.received_at_s))
-        if self._has_streams:
-            return
-        is_exact = self._count_coordinators() > 1 and not self._get_reception_tolerance_s(record)
-        if is_exact or len(plaintext) > _COMPARED_BYTES_MAX:
-            self.append_entry(ReceptionEntry(message.message_id, entry.saved_at_s))
 
     def append_contact(self, address: bytes, heard_at_s: float, clock_offset_s: float) -> None:
         interval_index = (heard_at_s - clock_offset_s) // _CONTACT_INTERVAL_S
@@ -251,41 +227,14 @@ class IncidentLog:
                 return entry.plaintext
         return b""
 
-    def find_bodies(self, keys: Sequence[bytes]) -> dict[bytes, bytes]:
-        """Return the body of each of `keys` that the log has. That of an archived entry is empty."""
-        return log_rows.find_bodies(self._store, keys)
+    def find_message_entry(self, key: bytes) -> MessageEntry | None:
+        entries = map(_parse_any_entry, log_rows.list_bodies(self._store, [key]))
+        return next((entry for entry in entries if isinstance(entry, MessageEntry)), None)
 
     def read_head(self) -> LogPosition:
         if self._head is None or self._rollback_count != self._store.rollback_count:
             self._head, self._rollback_count = log_rows.read_head(self._store), self._store.rollback_count
         return self._head
-
-    def list_digests(self, distances: Sequence[int]) -> list[int]:
-        """Return the digests of the prefixes that end `distances` rows before the head, longest first."""
-        head_row_id = self.read_head().row_id
-        row_ids = [head_row_id - distance for distance in distances if distance < head_row_id]
-        positions = log_rows.list_positions(self._store, "row_id", row_ids)
-        return [position.digest for position in positions] or [EMPTY_DIGEST]
-
-    def find_longest_prefix(self, digests: Sequence[int]) -> LogPosition:
-        """Return the end of the longest prefix that has one of `digests`, or else of the empty prefix."""
-        return next(iter(log_rows.list_positions(self._store, "digest", digests)), EMPTY_PREFIX)
-
-    def has_prefix(self, digest: int) -> bool:
-        return self.find_longest_prefix([digest]).digest == digest
-
-    def read_batch(self, start: LogPosition, end: LogPosition, size_bytes_max: int) -> LogBatch:
-        """Return entries after `start` and up to `end`. Only the first may exceed `size_bytes_max`."""
-        last_row_id = min(end.row_id, start.row_id + _READ_ROW_COUNT_MAX)
-        bodies: list[bytes] = []
-        for row_id, key, digest, body in log_rows.list_rows(self._store, start.row_id, last_row_id):
-            body = body or ArchivedEntry(key).encode()
-            size_bytes_max -= len(body) + 3  # With its length prefix.
-            if bodies and size_bytes_max < 0:
-                break
-            bodies.append(body)
-            start = LogPosition(row_id, digest)
-        return LogBatch(bodies, start.digest, start.row_id >= end.row_id)
 
     def _apply_entry(
         self, entry: LogEntry | OpaqueEntry, utc_s: float, clock_offset_s: float
@@ -313,38 +262,24 @@ class IncidentLog:
         return []
 
     def _compare_receptions(self, entry: MessageEntry, key: bytes) -> None:
-        """If this log has `entry` with another time, log the one that is nearer to the time of writing."""
-        own_entry = _parse_any_entry(self.find_bodies([key]).get(key, b""))
-        if not isinstance(own_entry, MessageEntry):
+        """Every coordinator gets each version of `entry`, and shows the time nearest to that of writing."""
+        own_entry, message_id = self.find_message_entry(key), entry.copies[0][0]
+        if own_entry is None or own_entry.saved_at_s == entry.saved_at_s:
             return
-        times_s = entry.saved_at_s, own_entry.saved_at_s
-        if times_s[0] == times_s[1]:
-            return
-        record = parse_message_record(own_entry.plaintext)
-        if self._has_streams:
-            self._apply_reception(ReceptionEntry(entry.copies[0][0], entry.saved_at_s))
-            return
-        if max(times_s) - min(times_s) <= self._get_reception_tolerance_s(record):
-            return
-        reception = ReceptionEntry(entry.copies[0][0], _select_nearest_time_s(times_s, record.created_at_s))
-        if self.append_entry(reception):
-            self._apply_reception(reception)
-
-    def _get_reception_tolerance_s(self, record: MessageRecord) -> float:
-        """Routine positions are most of the log, so an entry for each would double it."""
-        is_routine = is_position_report(record) and not record.is_emergency
-        is_tolerant = is_routine or self._count_coordinators() > _EXACT_COORDINATOR_COUNT_MAX
-        return _RECEPTION_TOLERANCE_S if is_tolerant else 0
-
-    def _count_coordinators(self) -> int:
-        return len(self._roster.list_short_addresses(Role.COORDINATOR)) if self._roster else 0
+        self._apply_reception(ReceptionEntry(message_id, entry.saved_at_s))
+        # An author that is being refilled can get a recipient's version before its own.
+        if entry.expiry_s and (sent := self._store.get_outbox_message(message_id)) and sent.author:
+            self._store.update_outbox_message(
+                sent.row_id,
+                created_at_s=entry.saved_at_s,
+                expires_at_s=entry.saved_at_s + entry.expiry_s,
+                clock_offset_s=sent.clock_offset_s + entry.saved_at_s - sent.created_at_s,
+            )
 
     def _apply_reception(self, entry: ReceptionEntry) -> None:
         message = log_rows.find_logged_reception(self._store, entry.message_id)
-        if message is None:
-            key = compute_message_key(entry.message_id)
-            if isinstance(logged := _parse_any_entry(self.find_bodies([key]).get(key, b"")), MessageEntry):
-                message = self._find_other_copy(logged, parse_message_record(logged.plaintext))
+        if message is None and (logged := self.find_message_entry(compute_message_key(entry.message_id))):
+            message = self._find_other_copy(logged, parse_message_record(logged.plaintext))
         if message and message.is_to_command:
             self._merge_reception_time(message, entry.received_at_s)
 

@@ -8,9 +8,9 @@ from ridgemesh.core.errors import InputError, NotFoundError, StorageError
 from ridgemesh.core.radio_packet import Packet, PacketKind
 from ridgemesh.crypto.roster import Member, Role
 from ridgemesh.incident.closure_broadcasts import ClosureBroadcaster
-from ridgemesh.incident.handover import HandoverSender
 from ridgemesh.incident.log import IncidentLog
 from ridgemesh.incident.markers import forward_removal
+from ridgemesh.incident.retention import RetainedSender, has_single_copy
 from ridgemesh.incident.shared_outbox import OutboxArbiter, SharedOutbox
 from ridgemesh.incident.sos import SosService
 from ridgemesh.incident.sos_monitor import SosMonitor
@@ -21,8 +21,6 @@ from ridgemesh.messaging.delivery.records import FragmentStatusRecord
 from ridgemesh.messaging.messenger import Messenger
 from ridgemesh.messaging.model import Notice, NoticeKind
 
-_ALERT_KINDS = (NoticeKind.SOS, NoticeKind.SOS_CANCEL, NoticeKind.SOS_CLOSE, NoticeKind.SOS_OPEN)
-
 
 class IncidentMessenger(Messenger):
     """A coordinator gets a `log`, which is also the `incident_log` of its `context`.
@@ -31,21 +29,16 @@ class IncidentMessenger(Messenger):
     """
 
     def __init__(self, context: MessagingContext, now_s: float, arbiter: OutboxArbiter | None = None) -> None:
-        self.alert_notice_count = 0  # Rises with each sent or received notice that starts or ends an SOS.
         roster = context.roster
         is_coordinator = roster and roster.read_record(context.short_address).role is Role.COORDINATOR
-        self.log = (
-            IncidentLog(context.store, context.identity.address, roster, context.has_stream_log)
-            if is_coordinator
-            else None
-        )
+        self.log = IncidentLog(context.store, context.identity.address, roster) if is_coordinator else None
         context = replace(context, incident_log=self.log)
         super().__init__(context, now_s)
         self._shared_outbox = (
             SharedOutbox(context, self.log, self._outbox, self._members, arbiter, now_s) if self.log else None
         )
         self._sos_repeater = SosRepeater(context, self._members, self.broadcasts, self.fanout, now_s)
-        self._handover = HandoverSender(context, self._members, self._sos_repeater.repeat_end, now_s)
+        self._retained = RetainedSender(context, self._members, now_s)
         self._monitor = SosMonitor(self, arbiter and arbiter.acquire_lease, now_s)
         self._closures = (
             ClosureBroadcaster(
@@ -58,21 +51,24 @@ class IncidentMessenger(Messenger):
     def get_timer(self) -> float:
         shared_timer_s = self._shared_outbox.get_timer() if self._shared_outbox else math.inf
         closure_timer_s = self._closures.timer_s if self._closures else math.inf
-        sender_timer_s = min(self._sos_repeater.timer_s, self._handover.timer_s, self._monitor.timer_s)
+        sender_timer_s = min(self._sos_repeater.timer_s, self._retained.timer_s, self._monitor.timer_s)
         return min(super().get_timer(), sender_timer_s, shared_timer_s, closure_timer_s)
 
     def receive_member_packet(self, packet: Packet, now_s: float) -> None:
+        event_count = len(self.context.events)
         super().receive_member_packet(packet, now_s)
         self._monitor.handle_reception(now_s)
         if packet.kind == PacketKind.PROOF:
-            self._handover.receive_proof(packet, now_s)
+            self._retained.receive_proof(packet, now_s)
+            if any(has_single_copy(event.message) for event in self.context.events[event_count:]):
+                self._retained.schedule_check(now_s)
 
     def handle_route_change(self, now_s: float) -> None:
         super().handle_route_change(now_s)
         self._sos_repeater.handle_route_change(now_s)
 
     def handle_roster_change(self, now_s: float) -> None:
-        self._handover.handle_roster_change(now_s)
+        self._retained.schedule_check(now_s)
         if self._shared_outbox:
             self._shared_outbox.handle_roster_change(now_s)
             if self.context.roster and self.context.roster.get_last_merge_number():
@@ -94,17 +90,16 @@ class IncidentMessenger(Messenger):
         if self._closures:
             self._closures.handle_timer(now_s)
         self._sos_repeater.handle_timer(now_s)
-        self._handover.handle_timer(now_s)
+        self._retained.handle_timer(now_s)
         super()._handle_delivery_timers(now_s)
 
     def _has_active_emergency(self) -> bool:
         return super()._has_active_emergency() or self._sos_repeater.has_open_alert()
 
     def _handle_fragment_status(self, sender: Member, status: FragmentStatusRecord, now_s: float) -> None:
-        self._handover.receive_status(sender, status, now_s)
+        self._retained.receive_status(sender, status, now_s)
 
     def _handle_sent_notice(self, notice: Notice, now_s: float) -> None:
-        self.alert_notice_count += notice.kind in _ALERT_KINDS
         self._sos_repeater.handle_submission(notice, now_s)
         if self._closures:
             self._closures.handle_submission(notice, now_s)
@@ -119,7 +114,6 @@ class IncidentMessenger(Messenger):
             self._monitor.handle_repetition(notice.notice_id, now_s)
 
     def _handle_received_notice(self, notice: Notice, now_s: float) -> None:
-        self.alert_notice_count += notice.kind in _ALERT_KINDS
         self._sos_repeater.handle_reception(notice, now_s)
         if notice.kind is NoticeKind.MARKER_REMOVAL:
             with suppress(InputError):  # This device is revoked.

@@ -139,6 +139,10 @@ class SosService:
         if self._context.incident_log is None or isinstance(alert.message, OutboxMessage):
             raise InputError(f"only a coordinator that received SOS {notice_id.hex()} can close it")
         if alert.status.answer.kind is not NoticeKind.SOS_CLOSE:
+            # A log that got the SOS late may lack earlier rounds, of which each has lasted for an expiry.
+            round_count = int((alert.message.received_at_s - alert.message.written_at_s) // SOS_EXPIRY_S)
+            if round_count > alert.status.answer.round_number:
+                alert = alert._replace(status=alert.status._replace(own_answer=AlertAnswer(round_count)))
             self.send_update(alert, NoticeKind.SOS_CLOSE, now_s)
         return self.get_alert(notice_id)
 
@@ -292,10 +296,7 @@ class SosService:
         )
 
     def send_update(self, alert: SosAlert, kind: NoticeKind, now_s: float) -> None:
-        """Send an answer or a relayed cancellation to each party whose state it changes.
-
-        The first copy has a log entry of its own, which fits a gateway's slot.
-        """
+        """Send an answer or a relayed cancellation to each party whose state it changes."""
         messenger, handhelds = self._messenger, self._list_handhelds(alert, kind)
         with messenger.fanout.open_transaction():
             if kind in (NoticeKind.SOS_ACK, NoticeKind.SOS_CLOSE):

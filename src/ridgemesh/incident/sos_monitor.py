@@ -9,16 +9,19 @@ from contextlib import suppress
 from hashlib import sha256
 
 from ridgemesh.core.errors import InputError, NotFoundError, StorageError
+from ridgemesh.incident.log import ALARM_AGE_S_MAX
 from ridgemesh.incident.sos import SOS_EXPIRY_S, SosAlert, SosService
 from ridgemesh.messaging.messenger import Messenger
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, InboxMessage, Notice, NoticeKind, get_notice
 from ridgemesh.messaging.store.conversations import get_steady_time_s
 from ridgemesh.messaging.store.notices import list_received_copies, list_sent_copies
 from ridgemesh.messaging.store.sos import (
+    list_closure_authors,
     list_relayable_cancellation_ids,
     list_unproven_answer_ids,
     take_lapsed_closures,
 )
+from ridgemesh.messaging.store.versioned import OWN_REPLICA
 from ridgemesh.messaging.versioned.alert_notices import AlertAnswer, get_notice_answer
 
 _POLL_INTERVAL_S = 3.0  # It also renews the leases.
@@ -84,6 +87,8 @@ class SosMonitor:
                 oldest_s = context.clock.get_steady_s() - SOS_EXPIRY_S
                 relayable_ids = list_relayable_cancellation_ids(self._store, oldest_s)
                 tasks += [(notice_id, self._relay_cancellation) for notice_id in relayable_ids]
+                closures = list_closure_authors(self._store, context.clock.get_steady_s() - ALARM_AGE_S_MAX)
+                tasks += [(key, self._void_closure) for key, author in closures if context.is_revoked(author)]
                 tasks += [(notice_id, self._repeat_end) for notice_id in self._repeated_ids]
             for notice_id, run_task in tasks:
                 with suppress(InputError, NotFoundError):  # This device is revoked, or lacks the SOS.
@@ -106,6 +111,20 @@ class SosMonitor:
                 alert = self._service.get_alert(notice_id)
                 if self._is_responsible(alert, now_s):
                     self._service.send_update(alert, NoticeKind.SOS_OPEN, now_s)
+
+    def _void_closure(self, notice_id: bytes, now_s: float) -> None:
+        """Reopen an SOS that only revoked coordinators have closed, because a thief may have done that."""
+        sender, state = self._service.read_state(notice_id)
+        authors = {
+            author
+            for closure in self._service.list_notices(NoticeKind.SOS_CLOSE, notice_id)
+            if (author := self._context.get_author(closure)) == sender
+            or get_notice_answer(get_notice(closure)) == state.answer
+        }
+        is_void = authors and sender not in authors and all(map(self._context.is_revoked, authors))
+        if is_void and not state.is_cancelled:
+            self._service.reopen_alert(notice_id, state.answer, OWN_REPLICA)
+        self._reopen_alert(notice_id, now_s)
 
     def _relay_cancellation(self, notice_id: bytes, now_s: float) -> None:
         _, state = self._service.read_state(notice_id)

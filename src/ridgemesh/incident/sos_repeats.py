@@ -66,7 +66,7 @@ _NEARBY_INTERVAL_MAX_S = 1800.0
 _RECORD_BYTES_MAX = ENVELOPE_BYTES_MAX - TAG_BYTES - 1  # With the envelope header.
 
 
-def truncate_notice(record: MessageRecord) -> MessageRecord:
+def _truncate_notice(record: MessageRecord) -> MessageRecord:
     """Return the notice `record` with as much of its text as fits one packet."""
     while len(encode_record(record)) > _RECORD_BYTES_MAX:
         notice = record.content
@@ -147,11 +147,6 @@ class SosRepeater:
         recipients = {ack.sender for ack in list_received_copies(self._store, NoticeKind.SOS_ACK, notice_id)}
         recipients -= {copy.recipient for copy in copies if copy.status is MessageStatus.PENDING}
         for recipient in sorted(recipients):
-            self.repeat_end(notice_id, recipient, now_s)
-
-    def repeat_end(self, notice_id: bytes, recipient: bytes, now_s: float) -> None:
-        """Send `recipient` one unproven copy of the end of this node's SOS, if that has ended."""
-        if end := self._find_end(notice_id):
             for packet in self._members.create_repetition(recipient, self._create_end_record(end)):
                 self._context.offer_packet(packet, now_s)
 
@@ -346,7 +341,7 @@ class SosRepeater:
         alert.nearby_due_s = now_s + self._draw_delay_s(interval_s)
 
     def _create_record(self, message: OutboxMessage) -> MessageRecord:
-        return truncate_notice(self._members.records.restore_record(message))
+        return _truncate_notice(self._members.records.restore_record(message))
 
     def _create_end_record(self, end: InboxMessage | OutboxMessage) -> MessageRecord:
         if isinstance(end, OutboxMessage):

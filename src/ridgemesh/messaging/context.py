@@ -59,7 +59,6 @@ class MessagingContext:
     host: HostPort | None = None  # None if the driver guarantees a correct UTC and enough storage.
     is_own_device_revoked: Callable[[], bool] = lambda: False
     incident_log: IncidentLogPort | None = None  # Only a coordinator has one.
-    has_stream_log: bool = False  # See `node.context.is_stream_log_enabled`.
 
     @cached_property
     def clock(self) -> SteadyClock:

@@ -1,7 +1,8 @@
 """An owner's handling of envelopes for `command`: one commit for a group, and a record with each proof.
 
 The gateway stores that record before it transmits the proof. If the record is too long, or the gateway cannot
-store it, the proof waits until the entry has its second disk in another way.
+store it, the proof waits until the entry has its second disk in another way. If it gets none, the proof
+states that, and its sender retains the message.
 """
 
 import math
@@ -15,6 +16,7 @@ from ridgemesh.core.bounded import insert_bounded
 from ridgemesh.core.errors import StorageError
 from ridgemesh.core.payloads import COMMAND_ADDRESS
 from ridgemesh.core.radio_packet import Packet, PacketKind
+from ridgemesh.crypto.proof import create_single_copy_proof
 from ridgemesh.crypto.roster import Role
 from ridgemesh.gateway.log_store.datagrams import CONTENT_BYTES_MAX
 from ridgemesh.gateway.peers.dispatch import PendingDelivery
@@ -31,8 +33,10 @@ from ridgemesh.incident.log_entries import compute_message_key
 from ridgemesh.incident.messenger import IncidentMessenger
 from ridgemesh.incident.streams.replica import StreamReplica
 from ridgemesh.messaging.model import Marker, Notice, is_position_report
-from ridgemesh.node.member_transport import COMMAND_REPLY_DELAY_MAX_S, DELIVERY_ID_COUNT_MAX, MemberTransport
+from ridgemesh.node.member_transport import DELIVERY_ID_COUNT_MAX, MemberTransport
 
+# A gateway transmits the first of several owners' replies. The delay gives each retry another winner.
+_COMPETING_REPLY_DELAY_S_MAX = 0.5
 _GROUP_SIZE_MAX = 128  # About 0.25 s of CPU time, beside which a sync of 30 ms costs little.
 _QUEUED_COUNT_MAX = 2 * _GROUP_SIZE_MAX  # A further routine envelope gets the result BUSY.
 _BUSY_RETRY_DELAY_S = 1
@@ -106,24 +110,33 @@ class CommandTransport(MemberTransport):
     def handle_timer(self, now_s: float) -> None:
         if now_s >= self._commit_due_s:
             self._commit_group(now_s)
+        self.release_proofs(now_s)
         super().handle_timer(now_s)
 
-    def recall_replies(self, now_s: float) -> None:
-        """A proof that no gateway has accepted still carries its record."""
-
-    def release_replies(self, now_s: float) -> None:
+    def release_proofs(self, now_s: float) -> None:
         """A silent gateway releases no proof: the silence may be an outage of this node's own uplink."""
-        waiting, self._waiting_proofs, writer = self._waiting_proofs, [], self._replica.writer
+        waiting, self._waiting_proofs, replica = self._waiting_proofs, [], self._replica
         for proof in waiting:
-            if proof.sequence in writer.stored or (
-                writer.is_refused and not self._replica.commits.is_any_pending([proof.key])
-            ):
-                reply = PendingDelivery(
-                    now_s, proof.delivery.delivery_id, 0, DeliveryFlag.ALTERNATIVE, proof.delivery.packet
-                )
-                self.dispatcher.schedule_delivery(reply)
+            packet, is_stored = proof.delivery.packet, proof.sequence in replica.writer.stored
+            if is_stored or (replica.writer.is_refused and not replica.commits.is_any_pending([proof.key])):
+                with suppress(StorageError):
+                    if not is_stored and proof.sequence >= replica.publisher.acknowledged_end:
+                        packet = self._replace_with_single_copy_proof(packet, proof.key)
+                    self.dispatcher.schedule_delivery(
+                        PendingDelivery(
+                            now_s, proof.delivery.delivery_id, 0, DeliveryFlag.ALTERNATIVE, packet
+                        )
+                    )
             elif now_s < proof.deadline_s:
                 self._waiting_proofs.append(proof)
+
+    def _replace_with_single_copy_proof(self, packet: Packet, key: bytes) -> Packet:
+        if (entry := self._log.find_message_entry(key)) is None:  # The position has been archived.
+            return packet
+        identity = self._messenger.context.identity
+        return packet._replace(
+            payload=create_single_copy_proof(identity, entry.copies[0][0], self._random.randrange(2))
+        )
 
     def _receive_result(self, gateway: int, result: DeliveryResult, now_s: float) -> None:
         if (
@@ -199,7 +212,7 @@ class CommandTransport(MemberTransport):
         self._channel.send_message(gateway, MessageType.DELIVERY_RESULT, content, now_s)
         is_competing = is_doubtful or not is_sole_recipient
         for packet in request.replies:
-            due_s = now_s + (self._random.uniform(0, COMMAND_REPLY_DELAY_MAX_S) if is_competing else 0)
+            due_s = now_s + (self._random.uniform(0, _COMPETING_REPLY_DELAY_S_MAX) if is_competing else 0)
             delivery_id = delivery.delivery_id ^ packet.kind  # A fragment status must not displace a proof.
             reply = PendingDelivery(due_s, delivery_id, 0, DeliveryFlag.ALTERNATIVE, packet)
             is_proof = packet.kind is PacketKind.PROOF and request.keys

@@ -1,6 +1,5 @@
 """What a driver gives a node at boot."""
 
-import os
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from random import Random
@@ -16,16 +15,6 @@ if TYPE_CHECKING:
     from sqlite3 import Connection
 
     from ridgemesh.messaging.clock import HostPort
-
-
-def is_stream_log_enabled() -> bool:
-    """Return whether `RIDGEMESH_STREAM_LOG=1` selects the log of docs/internals/stream-log.md.
-
-    One coordinator then proves each message for `command`, and gateways store the log. It is off until it
-    has replaced the digest log in every test. Set it to measure that log, for all nodes of a district or for
-    none. journal/command-log.md has its gains and the remaining work.
-    """
-    return os.environ.get("RIDGEMESH_STREAM_LOG") == "1"
 
 
 @dataclass(frozen=True, slots=True)
@@ -50,12 +39,11 @@ class NodeContext:
     modem: ModemPort | None = None  # handheld, relay, gateway
     uplink: UplinkPort | None = None  # gateway, coordinator, outsider
     flash: Flash | None = None  # gateway
-    log_flash: Flash | None = None  # gateway, with `has_stream_log`
+    log_flash: Flash | None = None  # gateway
     read_presigned_announces: Callable[[int, int], bytes] | None = None  # gateway
     endpoint: EndpointPorts | None = None  # handheld, coordinator, outsider
     is_call_sign_public: bool = False  # handheld, coordinator
     log_alerts: Callable[[set[str]], None] | None = None  # Gets the texts of all alerts after each change.
-    has_stream_log: bool = field(default_factory=is_stream_log_enabled)
 
     @property
     def roster(self) -> Roster | None:

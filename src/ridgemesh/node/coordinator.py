@@ -10,7 +10,6 @@ from ridgemesh.backbone.pacing import AnnouncePacer
 from ridgemesh.backbone.replay import Rejection
 from ridgemesh.core.arena import Arena
 from ridgemesh.core.errors import InputError
-from ridgemesh.core.ports import UplinkPort
 from ridgemesh.core.radio_packet import RETRY_TIMEOUT_S, Packet, PacketKind
 from ridgemesh.crypto.roster import Role
 from ridgemesh.gateway.log_store.datagrams import encode_datagrams
@@ -21,17 +20,15 @@ from ridgemesh.gateway.peers.messages import (
     MESH_TIME_QUERY,
     parse_attachment_batch,
 )
-from ridgemesh.incident.alert_backup import AlertBackup
-from ridgemesh.incident.replica import HEARTBEAT_INTERVAL_S, Replica
 from ridgemesh.incident.shared_outbox import OutboxArbiter
 from ridgemesh.incident.streams.arbiter import ArbitratingReplica
+from ridgemesh.incident.streams.publisher import HEARTBEAT_INTERVAL_S
 from ridgemesh.node.backbone_endpoint import BackboneEndpointNode
 from ridgemesh.node.command_transport import CommandTransport
 from ridgemesh.node.context import NodeContext
 from ridgemesh.node.endpoint import MESH_READING_INTERVAL_S
 from ridgemesh.node.health.replicator import SNAPSHOT_REQUEST, HealthReplicator
 from ridgemesh.node.health.trace import Tracer
-from ridgemesh.node.member_transport import MemberTransport
 from ridgemesh.node.planning.supervisor import PlanSupervisor
 from ridgemesh.node.send_queue import SendQueue
 from ridgemesh.node.updates.backbone_distributor import BackboneDistributor
@@ -55,8 +52,7 @@ class CoordinatorNode(BackboneEndpointNode):
     """Adds the member channel, which carries members' packets, the incident log, health and traces."""
 
     updater: MembershipUpdater
-    replica: Replica | ArbitratingReplica
-    _transport: MemberTransport
+    replica: ArbitratingReplica
 
     def __init__(self, context: NodeContext, now_s: float) -> None:
         arbiter = OutboxArbiter(
@@ -75,15 +71,20 @@ class CoordinatorNode(BackboneEndpointNode):
             short_address=short_address,
             roster=roster,
             district_key=membership.district_key,
-            send_packet=(self._send_queue if context.has_stream_log else self._session).send_packet,
+            send_packet=self._send_queue.send_packet,
             random=context.random,
             now_s=now_s,
         )
-        self._alert_backup: AlertBackup | None = None
-        if context.has_stream_log:
-            self._create_stream_log(now_s)
-        else:
-            self._create_digest_log(context.uplink, now_s)
+        self.replica = ArbitratingReplica(
+            self.messenger,
+            self._send_incident_message,
+            partial(_send_log_message, self._send_log_datagram),
+            partial(_send_log_message, self._send_queue.add_bulk_datagram),
+            self._send_queue.is_backlogged,
+            self._is_uplink_registering,
+            now_s,
+        )
+        self._transport = CommandTransport(self._channel, context.random, self.messenger, self.replica)
         self._attachment_query_due_s = now_s
         self._mesh_query_due_s = math.inf
         self._online_at_s: float | None = None  # The last time at which the session was ready.
@@ -96,38 +97,6 @@ class CoordinatorNode(BackboneEndpointNode):
         self._updates = BackboneDistributor(self.updater, self._session)
         self._channel.set_district_keys(self.updater.list_district_keys())
 
-    def _create_stream_log(self, now_s: float) -> None:
-        self.replica = ArbitratingReplica(
-            self.messenger,
-            self._send_incident_message,
-            partial(_send_log_message, self._send_log_datagram),
-            partial(_send_log_message, self._send_queue.add_bulk_datagram),
-            self._send_queue.is_backlogged,
-            self._is_uplink_registering,
-            now_s,
-        )
-        self._transport = CommandTransport(self._channel, self._context.random, self.messenger, self.replica)
-
-    def _create_digest_log(self, uplink: UplinkPort, now_s: float) -> None:
-        self.replica = Replica(
-            self.messenger,
-            self._send_incident_message,
-            uplink.is_congested,
-            self._is_uplink_registering,
-            now_s,
-        )
-        self._alert_backup = AlertBackup(self.messenger, self.replica, self._send_alert_copy, now_s)
-        self._transport = MemberTransport(
-            self._channel,
-            self._context.random,
-            self.messenger.receive_member_packet,
-            self.messenger.resend_pending,
-            lambda: self.replica.is_joining,
-            self.replica.commits,
-            lambda: self.messenger.store.failure_count,
-            lambda: self._session.is_ready,
-        )
-
     def handle_uplink_connected(self, now_s: float) -> None:
         self.replica.handle_uplink_connected(now_s)
         super().handle_uplink_connected(now_s)
@@ -136,10 +105,7 @@ class CoordinatorNode(BackboneEndpointNode):
         self._channel.set_district_keys(self.updater.list_district_keys())
         self._updates.handle_membership_change(now_s)
         self.messenger.handle_roster_change(now_s)
-        if isinstance(self.replica, ArbitratingReplica):
-            self.replica.handle_membership_change(now_s)
-        if self._alert_backup:
-            self._alert_backup.handle_membership_change(now_s)
+        self.replica.handle_membership_change(now_s)
 
     def handle_alert_change(self, now_s: float) -> None:
         self._updates.send_alerts(now_s)
@@ -150,7 +116,6 @@ class CoordinatorNode(BackboneEndpointNode):
             self._pacer.get_timer(),
             self._mesh_query_due_s,
             self.replica.get_timer(),
-            self._alert_backup.get_timer() if self._alert_backup else math.inf,
             self._transport.timer_s,
             self._send_queue.timer_s,
             self.planner.timer_s,
@@ -166,8 +131,6 @@ class CoordinatorNode(BackboneEndpointNode):
         if now_s >= self._mesh_query_due_s:
             self._query_mesh_time(now_s)
         self.replica.handle_timer(now_s)
-        if self._alert_backup:
-            self._alert_backup.handle_timer(now_s)
         self._transport.handle_timer(now_s)
         self.planner.handle_timer(now_s)
         self.updater.handle_timer(now_s)
@@ -238,9 +201,6 @@ class CoordinatorNode(BackboneEndpointNode):
             self._transport.query_missed_attachments(outage_start_s, now_s)
         self._online_at_s = now_s
         self.replica.handle_uplink_ready(now_s)
-        self._transport.recall_replies(now_s)
-        if self._alert_backup:
-            self._alert_backup.handle_uplink_ready(now_s)
 
     def _acquire_outbox_lease(self, author: bytes, clocks_s: Mapping[float, float], now_s: float) -> bool:
         return self.replica.acquire_outbox_lease(author, clocks_s, now_s)
@@ -275,9 +235,6 @@ class CoordinatorNode(BackboneEndpointNode):
 
     def _list_gateways(self) -> list[int]:
         return self._channel.roster.list_short_addresses(Role.GATEWAY)
-
-    def _send_alert_copy(self, message: bytes, now_s: float) -> None:
-        self._channel.send_to_members(self._list_gateways(), MessageType.ALERT_COPY, message, now_s)
 
     def _send_incident_message(self, coordinator: int, message: bytes, now_s: float) -> None:
         self._channel.send_message(coordinator, MessageType.INCIDENT, message, now_s)
@@ -317,14 +274,14 @@ class CoordinatorNode(BackboneEndpointNode):
                 self._query_mesh_time(now_s)
 
     def _receive_log_datagram(self, message: Message, now_s: float) -> None:
-        replica, (sender, message_type, content) = self.replica, message
+        sender, message_type, content = message
         if sender.role is Role.COORDINATOR:
             self._record_peer(sender.address, now_s)
-        if isinstance(replica, ArbitratingReplica) and message_type == MessageType.INCIDENT:
-            replica.receive_claim(sender, content, now_s)
-        elif isinstance(replica, ArbitratingReplica) or message_type == MessageType.INCIDENT:
-            replica.receive_datagram(sender, content, now_s)
-        self._transport.release_replies(now_s)
+        if message_type == MessageType.INCIDENT:
+            self.replica.receive_claim(sender, content, now_s)
+        else:
+            self.replica.receive_datagram(sender, content, now_s)
+        self._transport.release_proofs(now_s)
 
     def _receive_message(self, message: Message, now_s: float) -> None:
         self._record_first_gateway(message, now_s)
@@ -335,12 +292,6 @@ class CoordinatorNode(BackboneEndpointNode):
             self.planner.receive_message(message.sender.short_address, message.content, now_s)
         elif message.message_type == MessageType.TRACE and message.sender.role is Role.GATEWAY:
             self._tracer.receive_result(message.sender.short_address, message.content, now_s)
-        elif (
-            message.message_type == MessageType.ALERT_COPY
-            and message.sender.role is Role.GATEWAY
-            and self._alert_backup
-        ):
-            self._alert_backup.receive_copy(message.content)
         elif message.message_type == MessageType.MESH_TIME and message.sender.role is Role.GATEWAY:
             self._receive_mesh_time(message.content, now_s)
         elif message.message_type == MessageType.GROUP and message.sender.role is Role.GATEWAY:
@@ -350,7 +301,7 @@ class CoordinatorNode(BackboneEndpointNode):
         elif message.message_type == MessageType.ANNOUNCE_SLOT:
             self._pacer.receive_message(message.sender.short_address, message.content, now_s)
         elif message.message_type != MessageType.DELIVERY or self._session.is_ready:
-            # The sender repeats an earlier delivery, whose queued proof would not wait for a replica.
+            # The sender repeats an earlier delivery, whose result and proof could not leave yet.
             self._transport.receive_message(message, now_s)
             is_answer = (
                 message.message_type == MessageType.OBSERVATIONS and now_s < self._attachment_query_due_s

@@ -8,7 +8,6 @@ from ridgemesh.node.context import NodeContext
 
 if TYPE_CHECKING:
     from ridgemesh.incident.messenger import IncidentMessenger
-    from ridgemesh.incident.replica import Replica
     from ridgemesh.incident.shared_outbox import OutboxArbiter
     from ridgemesh.incident.streams.arbiter import ArbitratingReplica
     from ridgemesh.messaging.model import MessageEvent
@@ -21,7 +20,7 @@ class EndpointNode(Node):
     """A handheld, coordinator or outsider. A call to `messenger` counts as a call to the node."""
 
     messenger: "IncidentMessenger"
-    replica: "Replica | ArbitratingReplica | None" = None  # Only a coordinator has one.
+    replica: "ArbitratingReplica | None" = None  # Only a coordinator has one.
 
     def take_events(self) -> "list[MessageEvent]":
         return self.messenger.take_events()
@@ -52,7 +51,6 @@ def create_messenger(
         get_utc_s=ports.get_utc_s,
         group_keys=membership,
         host=ports.host,
-        has_stream_log=context.has_stream_log,
         is_own_device_revoked=lambda: membership is not None and membership.is_revoked,
     )
     return IncidentMessenger(messaging_context, now_s, arbiter)

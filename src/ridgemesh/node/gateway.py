@@ -30,7 +30,7 @@ class GatewayNode(RouterNode):
     """It is the `NodePort` of its `boundary`."""
 
     def __init__(self, context: NodeContext, now_s: float) -> None:
-        assert context.membership is not None and context.uplink is not None and context.flash is not None
+        assert context.membership and context.uplink and context.flash and context.log_flash
         super().__init__(context, now_s)
         self._is_broadcast_filtered = True
         self.boundary = Boundary(

@@ -17,6 +17,7 @@ from support.stream_log import (
 )
 
 from ridgemesh.core.errors import StorageError
+from ridgemesh.core.radio_packet import PacketKind
 from ridgemesh.incident.sos import SosService
 from ridgemesh.messaging.model import COMMAND_RECIPIENT
 from ridgemesh.node import command_transport
@@ -182,3 +183,17 @@ def test_overloaded_owner_defers_routine_envelopes_and_still_takes_an_sos(monkey
     monkeypatch.setattr(command_transport, "_QUEUED_COUNT_MAX", 1)
     simulation.wait_until(lambda: reporter.get_status(message_id) == "delivered", 10)
     assert reporter.get_node_status()["messages"]["attempts"] == 1
+
+
+def test_emergency_gets_one_proof_on_the_radio_also_from_the_last_coordinator():
+    simulation = create_command_district(6, handheld_count=1)
+    (handheld,), (gateway,) = simulation.handhelds, simulation.gateways
+    send_packet = gateway.node.radio.send_packet = Mock(wraps=gateway.node.radio.send_packet)
+    for proof_count in 1, 2:
+        prover = get_prover(
+            simulation, handheld, deliver_message(simulation, handheld, "Rockfall", 5, is_emergency=True)
+        )
+        simulation.advance_time(15)
+        assert [call.args[0].kind for call in send_packet.call_args_list] == [PacketKind.PROOF] * proof_count
+        last = next((node for node in simulation.coordinators if node.node and node is not prover), prover)
+        stop_nodes(simulation, *(node for node in simulation.coordinators if node is not last))

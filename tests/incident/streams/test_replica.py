@@ -277,3 +277,26 @@ def test_order_during_a_slow_join_outlives_its_author_once_it_is_confirmed(fault
     destroy_disk(simulation, day)
     start_coordinator(simulation, night, 60)
     assert night.store.has_outbox_message(order_id)
+
+
+@pytest.mark.parametrize("delay_s", [2, 70], ids=["before_the_next_checkpoint", "behind_much_history"])
+@pytest.mark.parametrize("is_in_checkpoint", [False, True])
+def test_lone_new_coordinator_never_shows_an_ended_sos_as_open(is_in_checkpoint, delay_s):
+    simulation = create_lone_district(gateway_count=3, latency_s=0.3)
+    (day, night), sender = simulation.coordinators, simulation.handhelds[0]
+    deliver_message(simulation, sender, "Starting")
+    simulation.advance_time(0 if is_in_checkpoint else PEER_TIMEOUT_S + 35)
+    notice_id = raise_alert(simulation, sender)
+    simulation.advance_time(PEER_TIMEOUT_S + 35 if is_in_checkpoint else 0)
+    call_node(sender, SosService(sender.node.messenger).cancel_alert, notice_id)
+    simulation.wait_until(lambda: list_alert_states(day) == ["cancelled"])
+    simulation.advance_time(1)
+    add_history(day, [bytes(16)], 3 * delay_s)
+    simulation.advance_time(delay_s)
+    stop_nodes(simulation, day, *simulation.handhelds)
+    simulation.restart_node(night)
+    states = set()
+    for _ in range(300):
+        simulation.advance_time(0.05)
+        states.update(list_alert_states(night))
+    assert states == {"cancelled"}

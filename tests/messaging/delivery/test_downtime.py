@@ -1,11 +1,11 @@
 """Time without power counts toward an expiry once a second clock confirms it."""
 
 import pytest
+from support.command import list_log_bodies
 from support.messaging import MemberNetwork
 
 from ridgemesh.crypto.roster import Role
 from ridgemesh.incident.sos import SosService
-from ridgemesh.messaging.store.log_rows import EMPTY_PREFIX
 
 WEEK_S = 7 * 86_400
 
@@ -71,10 +71,8 @@ def test_downtime_counts_for_a_replicated_order(downtime_s, expected_status, aut
     handheld, author, peer = network.endpoints
     author.has_route, author.clock_error_s = False, -author_lag_s
     peer.reboot_host()
-    order, log = author.send_message(handheld, "Cross the river now"), author.messenger.log
-    peer.messenger.log.merge_entries(
-        log.read_batch(EMPTY_PREFIX, log.read_head(), 10**6).bodies, peer.get_utc_s(), 0
-    )
+    order = author.send_message(handheld, "Cross the river now")
+    peer.messenger.log.merge_entries(list_log_bodies(author.store), peer.get_utc_s(), 0)
     arbiter = peer.messenger._shared_outbox._arbiter
     peer.messenger._shared_outbox._arbiter = arbiter._replace(get_author_time_s=lambda *_: author.get_utc_s())
     network.advance_time(70)

@@ -1,4 +1,4 @@
-"""Delays a coordinator's confirmation of a request until another coordinator has saved its log entries."""
+"""Delays a coordinator's confirmation of a request until a second disk has its log entries."""
 
 import asyncio
 import re
@@ -13,7 +13,6 @@ from ridgemesh.core.errors import NotFoundError
 from ridgemesh.daemon.api.bounded_server import BoundedServer
 from ridgemesh.daemon.api.http_server import HttpServer
 from ridgemesh.daemon.schema import API_PREFIX
-from ridgemesh.incident.commits import CommitTracker
 from ridgemesh.incident.streams.second_copies import SecondCopies
 
 INTERIM_RESPONSE_INTERVAL_S = 10.0  # Below the timeouts of the server and of `NodeClient`.
@@ -27,7 +26,7 @@ _UNLOGGED_PATH_PATTERN = re.compile(f"{API_PREFIX}/(conversations|membership|tra
 class DeferredConfirmations:
     """Lets a client with few connections, such as a browser, poll for a second copy instead of waiting."""
 
-    def __init__(self, server: HttpServer, commits: CommitTracker | SecondCopies) -> None:
+    def __init__(self, server: HttpServer, commits: SecondCopies) -> None:
         self._commits = commits
         self._keys: dict[str, list[bytes]] = {}  # By confirmation id, oldest first.
         server.after_request(self._confirm_request)
@@ -52,10 +51,8 @@ class DeferredConfirmations:
         return {"is_pending": self._commits.is_any_pending(self._keys[confirmation_id])}
 
 
-async def wait_for_replica(
-    commits: CommitTracker | SecondCopies, request: Request, response: Response
-) -> Response:
-    """The wait has no timeout of its own, because `commits` ends it once no peer is online."""
+async def wait_for_replica(commits: SecondCopies, request: Request, response: Response) -> Response:
+    """The wait has no timeout of its own, because `commits` has one."""
     keys = _list_awaited_keys(commits, request, response)
     while not await _poll_commits(commits, keys, INTERIM_RESPONSE_INTERVAL_S) and _keep_connection_alive(
         request
@@ -64,14 +61,12 @@ async def wait_for_replica(
     return response
 
 
-def _list_awaited_keys(
-    commits: CommitTracker | SecondCopies, request: Request, response: Response
-) -> list[bytes]:
+def _list_awaited_keys(commits: SecondCopies, request: Request, response: Response) -> list[bytes]:
     is_change = request.method == "POST" and response.status_code == HTTPStatus.OK
     return commits.list_pending_keys() if is_change and not _UNLOGGED_PATH_PATTERN.match(request.path) else []
 
 
-async def _poll_commits(commits: CommitTracker | SecondCopies, keys: list[bytes], timeout_s: float) -> bool:
+async def _poll_commits(commits: SecondCopies, keys: list[bytes], timeout_s: float) -> bool:
     """Return whether the wait for `keys` has ended within `timeout_s`."""
     with suppress(TimeoutError):
         async with asyncio.timeout(timeout_s):

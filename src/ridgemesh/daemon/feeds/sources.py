@@ -7,7 +7,6 @@ from hashlib import sha256
 
 from ridgemesh.core.errors import StorageError
 from ridgemesh.crypto.roster import Member, Role
-from ridgemesh.incident.replica import Replica
 from ridgemesh.incident.streams.arbiter import ArbitratingReplica
 from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.store.positions import (
@@ -27,7 +26,7 @@ class FeedArbiter:
 
     def __init__(
         self,
-        replica: Replica | ArbitratingReplica | None = None,
+        replica: ArbitratingReplica | None = None,
         get_time_s: Callable[[], float] = time.monotonic,
     ) -> None:
         self._replica = replica
@@ -47,7 +46,7 @@ class FeedArbiter:
             return True
         return replica.acquire_lease(sha256(server_name.encode()).digest(), self._get_time_s(), is_working)
 
-    def _is_starting(self, replica: Replica | ArbitratingReplica) -> bool:
+    def _is_starting(self, replica: ArbitratingReplica) -> bool:
         """A slow peer is awaited only once, because a flapping uplink would renew that wait without end."""
         now_s = self._get_time_s()
         if not replica.is_log_incomplete(now_s):

@@ -3,15 +3,11 @@
 import math
 from collections.abc import Callable, Mapping
 
+from msgspec import msgpack
+
 from ridgemesh.crypto.roster import Member, Role
-from ridgemesh.incident.leases import CLOCK_TOLERANCE_S, Leases, get_outbox_lease_id
-from ridgemesh.incident.messages import (
-    IncidentMessage,
-    LeaseClaim,
-    LeaseClock,
-    encode_message,
-    parse_message,
-)
+from ridgemesh.gateway.log_store.datagrams import decode_message
+from ridgemesh.incident.leases import CLOCK_TOLERANCE_S, LeaseClaim, LeaseClock, Leases, get_outbox_lease_id
 from ridgemesh.incident.messenger import IncidentMessenger
 from ridgemesh.incident.streams.links import SendMessage
 from ridgemesh.incident.streams.replica import LAG_S_MAX, StreamReplica
@@ -20,6 +16,7 @@ from ridgemesh.incident.streams.replica import LAG_S_MAX, StreamReplica
 _LEASE_HOLD_DOWN_S = 90.0
 _PAUSE_S_MIN = 10.0  # A timer that is this late means that the process was stopped.
 _FIRST_REPLY_TIME_S_MAX = 32.0  # Of a peer with a round trip of 10 s.
+_CLAIM_DECODER = msgpack.Decoder(LeaseClaim | LeaseClock)
 
 
 class ArbitratingReplica(StreamReplica):
@@ -101,8 +98,8 @@ class ArbitratingReplica(StreamReplica):
     def receive_claim(self, sender: Member, content: bytes, now_s: float) -> None:
         self._detect_pause(now_s)
         with self.errors:
-            message = parse_message(content) if sender.role is Role.COORDINATOR else None
-            if isinstance(message, LeaseClaim | LeaseClock) and self._rejoin_at_s == math.inf:
+            message = decode_message(_CLAIM_DECODER, content) if sender.role is Role.COORDINATOR else None
+            if message and self._rejoin_at_s == math.inf:
                 self.leases.record_clock(message, now_s)
             if isinstance(message, LeaseClaim):
                 self.leases.receive_claim(sender.short_address, message, now_s)
@@ -125,7 +122,7 @@ class ArbitratingReplica(StreamReplica):
 
     def _handle_joining_peer(self, peer: int, now_s: float) -> None:
         for claim in self.leases.list_claims(now_s):
-            self._send_claim(peer, encode_message(claim), now_s)
+            self._send_claim(peer, msgpack.encode(claim), now_s)
 
     def _update_state(self, now_s: float) -> None:
         if self.is_joining:
@@ -153,7 +150,7 @@ class ArbitratingReplica(StreamReplica):
         member = self._roster.find_record(author)
         return get_outbox_lease_id(member.short_address if member else 0)
 
-    def _send_to_peers(self, message: IncidentMessage, now_s: float) -> None:
-        content = encode_message(message)
+    def _send_to_peers(self, message: LeaseClaim | LeaseClock, now_s: float) -> None:
+        content = msgpack.encode(message)
         for peer in self.list_peers():
             self._send_claim(peer, content, now_s)

@@ -1,7 +1,8 @@
 """Checkpoints: the log entries that make up the current picture, sealed and kept at two gateways.
 
 Views do not depend on the order of entries, so a coordinator merges a checkpoint like any others, and has
-the picture before the history. It reads the newest checkpoint before it replaces that.
+the picture before the history. Only the newest parts of each store precede it, because they may end an SOS
+that it has. A coordinator reads the newest checkpoint before it replaces that.
 """
 
 import math
@@ -25,6 +26,7 @@ from ridgemesh.incident.streams.store_writer import COPY_COUNT
 from ridgemesh.incident.streams.stream_log import StreamLog
 from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.store import current_state, log_rows
+from ridgemesh.messaging.store.sos import count_alert_ends
 
 # A checkpoint is due after this many entries, and after one entry for each of this many of its bytes.
 # Checkpoints then add at most twice that many bytes to an entry, and the history after one stays short.
@@ -67,10 +69,12 @@ class Checkpoints:
         self._state_row_ids: list[int] = []  # Of the entries that are state and no message.
         self._scanned_row_id = 0
         self._loss_count = 0  # That of `reader` at the last checkpoint.
+        self._alert_end_count = 0  # Likewise, that of the log.
 
     @property
     def timer_s(self) -> float:
-        return min([self._merge_due_s, *(transfer.deadline_s for transfer in self._transfers.values())])
+        merge_due_s = math.inf if self._reader.is_gathering else self._merge_due_s
+        return min([merge_due_s, *(transfer.deadline_s for transfer in self._transfers.values())])
 
     @property
     def is_reading(self) -> bool:
@@ -94,10 +98,13 @@ class Checkpoints:
         newest = max(labels.values(), default=CheckpointLabel())
         growth_count = max(_GROWTH_ENTRY_COUNT_MIN, newest.size_bytes // _BYTES_PER_GROWTH_ENTRY)
         copy_count = list(labels.values()).count(newest) if newest.checkpoint_id else 0
+        alert_end_count = count_alert_ends(self._context.store)
         is_due = entry_count and (
             abs(entry_count - newest.entry_count) >= growth_count
             or copy_count < min(COPY_COUNT, len(labels))
             or self._loss_count != self._reader.loss_count  # The lost records may have been state.
+            # A reader would show the SOS as open until it has found its end in the history.
+            or (alert_end_count != self._alert_end_count and entry_count != newest.entry_count)
         )
         if not (is_due and labels and self._sealer.has_key) or self._transfers or self.read_newest(-1):
             return
@@ -111,7 +118,7 @@ class Checkpoints:
             checkpoint_id, self._list_current_bodies(size_bytes_max * 9 // 10)
         )
         self._known_ids.add(checkpoint_id)
-        self._loss_count = self._reader.loss_count
+        self._loss_count, self._alert_end_count = self._reader.loss_count, alert_end_count
         label = CheckpointLabel(checkpoint_id, entry_count, len(data))
         self._transfers = {gateway: _Transfer(label, data, True) for gateway in gateways}
 
@@ -157,7 +164,7 @@ class Checkpoints:
                 self._send_window(gateway, store, transfer, now_s)
             else:
                 del self._transfers[gateway]
-        if now_s >= self._merge_due_s:
+        if now_s >= self._merge_due_s and not self._reader.is_gathering:
             self._merge_due_s = now_s + 1  # After a failure.
             self._streams.merge_entries([], self._unmerged_bodies[:_MERGED_ENTRY_COUNT_MAX])
             del self._unmerged_bodies[:_MERGED_ENTRY_COUNT_MAX]

@@ -292,7 +292,9 @@ class StreamReplica:
 
     def _is_read_deferred(self, runs: list[Run], seen_at_s: float, now_s: float) -> bool:
         """A gateway's uplink may be slow, so it supplies only what no peer does, and after the checkpoint."""
-        if self._checkpoints.is_reading or all(map(self.follower.is_expected, runs)):
+        if (self._checkpoints.is_reading and not self.reader.is_gathering) or all(
+            map(self.follower.is_expected, runs)
+        ):
             return True
         is_push_possible = now_s < seen_at_s + ROUTINE_DELAY_S + LAG_S_MAX + self.get_round_trip_s()
         return is_push_possible and bool(self.publisher.list_online_peers(now_s))
@@ -309,6 +311,8 @@ class StreamReplica:
         return has_span or self.reader.is_lacking or self._checkpoints.is_reading or not self.follower.is_idle
 
     def _update_state(self, now_s: float) -> None:
+        with self.errors:
+            self.reader.merge_first_responses(now_s)
         self.record_storage_failures(now_s)
         if self.is_joining:
             is_awaiting = self._awaited_peers or self.reader.is_awaiting_stores

@@ -70,11 +70,17 @@ class StoreReader:
         self._is_read_deferred, self._random = is_read_deferred, random
         self._can_own = False
         self._reading: set[int] = set()  # The gateways with an outstanding `Read`.
+        self._first_responses: dict[int, Parts] | None = None  # By gateway, while `is_gathering`.
         self._incomplete: OrderedDict[tuple[object, ...], dict[int, RecordPart]] = OrderedDict()
 
     @property
     def is_awaiting_stores(self) -> bool:
         return any(store.is_awaited for store in self.stores.values())
+
+    @property
+    def is_gathering(self) -> bool:
+        """The first reads of a join are merged at once: one store may have an SOS, and another its end."""
+        return self._first_responses is not None
 
     @property
     def is_lacking(self) -> bool:
@@ -98,6 +104,7 @@ class StoreReader:
     def start_join(self, initial_timeout_s: float, now_s: float) -> None:
         self.initial_timeout_s = initial_timeout_s
         self._reading.clear()
+        self._first_responses = self._first_responses or {}
         for gateway, store in self.stores.items():
             store.is_awaited, store.can_store, store.request_id, store.link.timeout_count = True, True, 0, 0
             self.request_poll(gateway, now_s)
@@ -136,9 +143,26 @@ class StoreReader:
     def receive_parts(self, gateway: int, response: Parts, now_s: float) -> None:
         """May raise `StorageError`, and a timeout then repeats the request."""
         store = self.stores[gateway]
-        parts = response.list_parts()
-        store.link.record_response(response.request_id, sum(map(len, parts)), now_s)
-        entries, is_readable = self._open_parts(gateway, parts)
+        store.link.record_response(response.request_id, sum(map(len, response.list_parts())), now_s)
+        if self._first_responses is not None and response.request_id == store.request_id:
+            self._first_responses[gateway], store.timer_s = response, math.inf
+        else:
+            self._merge_parts(gateway, store, response, now_s)
+
+    def merge_first_responses(self, now_s: float) -> None:
+        """End `is_gathering` once each store has answered or timed out. May raise `StorageError`."""
+        responses = self._first_responses
+        if responses is None or self.is_awaiting_stores or self._reading - responses.keys():
+            return
+        stores, self._first_responses = {g: self.stores[g] for g in responses if g in self.stores}, None
+        for store in stores.values():
+            store.timer_s = min(store.timer_s, now_s + store.link.get_timeout_s(self.initial_timeout_s))
+            self.timer_s = min(self.timer_s, store.timer_s)
+        for gateway, store in stores.items():
+            self._merge_parts(gateway, store, responses[gateway], now_s)
+
+    def _merge_parts(self, gateway: int, store: Store, response: Parts, now_s: float) -> None:
+        entries, is_readable = self._open_parts(gateway, response.list_parts())
         self._streams.merge_entries(entries)
         if store.summary and response.boot_id == store.summary.boot_id:
             store.checked.add_range(response.start_position, response.end_position)

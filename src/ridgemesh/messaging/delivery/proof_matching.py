@@ -4,7 +4,7 @@ from collections import defaultdict
 
 from ridgemesh.core.radio_packet import Packet
 from ridgemesh.crypto.identity import KEY_BYTES, verify_signature
-from ridgemesh.crypto.proof import get_proof_reference, get_signed_bytes, parse_proof
+from ridgemesh.crypto.proof import SINGLE_COPY_DOMAIN, get_proof_reference, get_signed_bytes, parse_proof
 from ridgemesh.crypto.roster import Member
 from ridgemesh.crypto.stored_proof import StoredProof
 from ridgemesh.messaging.context import MessagingContext, list_recipient_addresses
@@ -12,6 +12,17 @@ from ridgemesh.messaging.delivery.outbox import Outbox
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, OutboxMessage
 
 _LATE_PROOF_CANDIDATE_COUNT_MAX = 64  # The 7-bit reference selects about this many of 8,000 failures.
+
+
+def verify_proof(
+    signers: list[Member], signature: bytes, subject: bytes, is_to_command: bool
+) -> StoredProof | None:
+    """Return the proof if one of `signers` has signed `subject`."""
+    for signed_bytes in [get_signed_bytes(subject), *[SINGLE_COPY_DOMAIN + subject] * is_to_command]:
+        for signer in signers:
+            if verify_signature(signer.public_key, signature, signed_bytes):
+                return StoredProof(signature, signed_bytes, signer.public_key[KEY_BYTES:], signer.address)
+    return None
 
 
 class ProofMatcher:
@@ -52,14 +63,11 @@ class ProofMatcher:
     ) -> bool:
         """Complete the message in `candidates` that `signature` proves, and return whether there is one."""
         for message in candidates:
-            signed_bytes = get_signed_bytes(self._subjects.get(message.message_id, message.message_id))
-            for signer in [source] if source else self._list_signers(message.recipient):
-                if verify_signature(signer.public_key, signature, signed_bytes):
-                    proof = StoredProof(
-                        signature, signed_bytes, signer.public_key[KEY_BYTES:], signer.address
-                    )
-                    self._outbox.complete_message(message.message_id, proof, now_s)
-                    return True
+            subject = self._subjects.get(message.message_id, message.message_id)
+            signers = [source] if source else self._list_signers(message.recipient)
+            if proof := verify_proof(signers, signature, subject, message.recipient == COMMAND_RECIPIENT):
+                self._outbox.complete_message(message.message_id, proof, now_s)
+                return True
         return False
 
     def _list_signers(self, recipient: bytes) -> list[Member]:

@@ -2,15 +2,13 @@
 
 import math
 from collections.abc import Iterable, Iterator, Sequence
-from typing import Any, Literal, NamedTuple
+from typing import Any, NamedTuple
 from zlib import crc32
 
 from ridgemesh.messaging.model import InboxMessage
 from ridgemesh.messaging.store.messages import DamagedRowError, MessageStore, format_placeholders
 
-EMPTY_DIGEST = 0
 REPLAY_COUNTER = "log_replay_row_id"  # The rows before it are still to be applied again. If it is 0, all are.
-PEER_ROUND_TRIP_COUNTER = "peer_round_trip_s"
 
 _KEY_COUNT_MAX = 500  # In one statement.
 
@@ -18,9 +16,6 @@ _KEY_COUNT_MAX = 500  # In one statement.
 class LogPosition(NamedTuple):
     row_id: int
     digest: int
-
-
-EMPTY_PREFIX = LogPosition(0, EMPTY_DIGEST)
 
 
 class LogRow(NamedTuple):
@@ -43,7 +38,7 @@ def is_archived(store: MessageStore, key: bytes) -> bool:
 
 def read_head(store: MessageStore) -> LogPosition:
     rows = store.execute_statement("SELECT row_id, digest FROM incident_log ORDER BY row_id DESC LIMIT 1")
-    return LogPosition(*rows[0]) if rows else EMPTY_PREFIX
+    return LogPosition(*rows[0]) if rows else LogPosition(0, 0)
 
 
 def list_rows(store: MessageStore, after_row_id: int, last_row_id: int) -> list[LogRow]:
@@ -51,20 +46,8 @@ def list_rows(store: MessageStore, after_row_id: int, last_row_id: int) -> list[
     return list(map(parse_row, store.execute_statement(query, after_row_id, last_row_id)))
 
 
-def list_positions(
-    store: MessageStore, column: Literal["row_id", "digest"], values: Sequence[int]
-) -> list[LogPosition]:
-    """Return the positions whose `column` has one of `values`, the last one first."""
-    query = f"SELECT row_id, digest FROM incident_log WHERE {column} IN ({format_placeholders(values)})"
-    return sorted(map(LogPosition._make, store.execute_statement(query, *values)), reverse=True)
-
-
 def list_bodies(store: MessageStore, keys: Sequence[bytes]) -> list[bytes]:
-    return list(find_bodies(store, keys).values())
-
-
-def find_bodies(store: MessageStore, keys: Sequence[bytes]) -> dict[bytes, bytes]:
-    return {row.key: row.body for row in find_rows(store, keys)}
+    return [row.body for row in find_rows(store, keys)]
 
 
 def find_rows(store: MessageStore, keys: Sequence[bytes]) -> list[LogRow]:
@@ -144,9 +127,3 @@ def parse_row(row: Iterable[Any]) -> LogRow:
     if not isinstance(body, bytes) or (body and checksum not in (None, crc32(body))):
         raise DamagedRowError(row_id)
     return LogRow(row_id, key, digest, body)
-
-
-def save_peer_round_trip(store: MessageStore, round_trip_s: int) -> None:
-    store.execute_statement(
-        "REPLACE INTO counters (name, value) VALUES (?, ?)", PEER_ROUND_TRIP_COUNTER, round_trip_s
-    )

@@ -18,6 +18,9 @@ _UNENDED_ALERTS = """
         SELECT notice_id, sender FROM inbox WHERE notice_kind = 'sos'
         EXCEPT SELECT notice_id, sender FROM inbox WHERE notice_kind = 'sos_cancel'
         EXCEPT SELECT notice_id, recipient FROM outbox WHERE notice_kind = 'sos_close' AND proven_at_s > 0
+    ) UNION SELECT notice_id FROM inbox WHERE notice_kind = 'sos' AND notice_id IN (
+        SELECT notice_id FROM inbox WHERE notice_kind = 'sos_open'
+        UNION ALL SELECT notice_id FROM outbox WHERE notice_kind = 'sos_open'
     ) UNION SELECT notice_id FROM outbox WHERE notice_kind = 'sos'
     AND notice_id NOT IN (SELECT notice_id FROM outbox WHERE notice_kind = 'sos_cancel')"""
 _ENDED_ALERTS = """
@@ -70,6 +73,22 @@ def list_updated_alert_ids(store: MessageStore, after_steady_s: float) -> list[b
 def list_unproven_answer_ids(store: MessageStore) -> list[bytes]:
     """Return the alerts that may not have ended, and that have an answer without a proof."""
     return _select_ids(store, _UNPROVEN_ANSWERS)
+
+
+def list_closure_authors(store: MessageStore, after_steady_s: float) -> list[tuple[bytes, bytes]]:
+    """Return the notice id and the author of each other node's closure after `after_steady_s`."""
+    rows = store.execute_statement(
+        "SELECT notice_id, author FROM outbox WHERE notice_kind = 'sos_close' AND author IS NOT NULL"
+        " AND created_at_s - clock_offset_s > ?1 UNION SELECT notice_id, coalesce(author, sender) FROM inbox"
+        " WHERE notice_kind = 'sos_close' AND received_at_s - clock_offset_s > ?1",
+        after_steady_s,
+    )
+    return [(notice_id, author) for notice_id, author in rows]
+
+
+def count_alert_ends(store: MessageStore) -> int:
+    query = "SELECT count(*) FROM {} WHERE notice_kind IN ('sos_cancel', 'sos_close')"
+    return sum(store.execute_statement(query.format(table))[0][0] for table in ("inbox", "outbox"))
 
 
 def list_relayable_cancellation_ids(store: MessageStore, after_steady_s: float) -> list[bytes]:

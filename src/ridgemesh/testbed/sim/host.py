@@ -11,7 +11,7 @@ from ridgemesh.gateway.log_store.store import DEFAULT_STORE_BYTES
 from ridgemesh.messaging.store.database import open_database
 from ridgemesh.node.base import Node
 from ridgemesh.node.config import ENDPOINT_ROLES, UPLINK_ROLES
-from ridgemesh.node.context import EndpointPorts, NodeContext, is_stream_log_enabled
+from ridgemesh.node.context import EndpointPorts, NodeContext
 from ridgemesh.node.memory import measure_status
 from ridgemesh.testbed.runner import ScenarioRunner
 from ridgemesh.testbed.scenario.district import ScenarioDistrict, create_random
@@ -100,7 +100,7 @@ class SimulatedHost:
         modem = self._runner.medium.modems.get(self.name)
         if modem:
             modem.power_on(self)
-        if self.flash and not self.log_flash and is_stream_log_enabled():
+        if self.flash and not self.log_flash:
             self.log_flash = SimulatedFlash(size_bytes=DEFAULT_STORE_BYTES)
         context = self._context = NodeContext(
             role=self.role,
