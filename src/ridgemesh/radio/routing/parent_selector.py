@@ -12,6 +12,7 @@ from ridgemesh.radio.wire.routing_items import Beacon
 _HYSTERESIS = 1.4
 _DENSE_HYSTERESIS_COUNT = 3  # Among many parents, the noise of the estimates always favors another.
 _HYSTERESIS_COST_SHARE = 0.25  # The noise also grows with the cost, as on a long path with many collisions.
+_UNACKNOWLEDGED_COUNT_MAX = 1.5  # The count decays, so this is two frames.
 _MOVE_MEMORY_S = 200.0
 _ELECTION_S = 120.0  # For this long, a root without an uplink issues no unrequested sequence number.
 
@@ -85,9 +86,13 @@ class ParentSelector:
             self._election_end_s = now_s + _ELECTION_S * self._context.time_scale
 
     def _refresh_number(self, now_s: float) -> None:
-        """During an election, rising numbers would keep this tree from joining a better one."""
+        """Rising numbers keep a node from joining another tree, so none is taken during an election.
+
+        Nor is one taken from a parent that may not hear this node, unless a neighbor has requested it.
+        """
         if parent := self._neighbors.get_neighbor(self._router.parent):
-            self.feasibility.follow_parent(parent)
+            if parent.unacknowledged_count < _UNACKNOWLEDGED_COUNT_MAX or self.feasibility.is_requested:
+                self.feasibility.follow_parent(parent)
         elif self._router.has_uplink or self.feasibility.is_requested or now_s >= self._election_end_s:
             self.feasibility.issue_number(now_s)
 
