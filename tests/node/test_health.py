@@ -45,11 +45,12 @@ def create_neighbor(address, silent_s=0, margin_db=None, interval_s=30):
 
 
 def deliver_report(
-    table, reporter, now_s, monitor=None, neighbors=(), has_modem=True, parent=None, **readings
+    table, reporter, now_s, monitor=None, neighbors=(), has_modem=True, parent=None, load=(), **readings
 ):
     status = dict.fromkeys(["airtime_s", "handheld_count", "queued_bytes", "packets_dropped"], 0)
     path = [parent] if parent else list(range(reporter - 1, 0, -1))
-    status |= {"queue_capacity_bytes": 1, "path": path, "neighbors": neighbors}
+    status |= {"queue_capacity_bytes": 1, "path": path, "neighbors": neighbors, "overload_percent": 0}
+    status |= load
     modem = SimpleNamespace(is_connected=has_modem, readings=readings)
     report = HealthSampler(modem, 0).create_report(status, now_s)
     report += monitor.encode_changes(now_s) if monitor else b""
@@ -134,3 +135,27 @@ def test_record_has_the_battery_and_the_margin_to_the_parent(table, readings):
         key: value for key, value in record["report"].items() if "battery" in key and value is not None
     } == readings
     assert record["links"] == [{"call_sign": "router1", "margin_db": 9}]
+
+
+@pytest.mark.parametrize(
+    ("overloaded", "handheld_counts", "expected_remedies"),
+    [
+        ([], [80, 60, 40, 20], {}),
+        ([MIDDLE, FAR], [80, 60, 40, 20], dict.fromkeys([MIDDLE, FAR], ("add_uplink", MIDDLE))),
+        ([NEAR, FAR], [80, 60, 40, 20], {NEAR: ("add_uplink", NEAR), FAR: ("add_uplink", FAR)}),
+        ([GATEWAY, NEAR], [80, 60, 40, 20], dict.fromkeys([GATEWAY, NEAR], ("add_uplink", NEAR))),
+        ([GATEWAY], [250, 30, 20, 10], {GATEWAY: ("add_gateway", GATEWAY)}),
+    ],
+)
+def test_congested_router_names_the_site_that_limits_it(
+    table, overloaded, handheld_counts, expected_remedies
+):
+    for address, handheld_count in zip(ADDRESSES, handheld_counts, strict=True):
+        load = {"handheld_count": handheld_count, "overload_percent": 25 if address in overloaded else 24}
+        deliver_report(table, address, 2, load=load)
+    records = dict(zip(ADDRESSES, table.list_records(3), strict=True))
+    assert [address for address, record in records.items() if record["state"] == "congested"] == overloaded
+    assert {address: record["remedy"] for address, record in records.items() if record["remedy"]} == {
+        address: {"action": action, "call_sign": f"router{site}"}
+        for address, (action, site) in expected_remedies.items()
+    }

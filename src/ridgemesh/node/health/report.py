@@ -13,7 +13,7 @@ RELAY_INTERVAL_MIN_S = 600.0
 RELAY_INTERVAL_MAX_S = 900.0
 
 ADDRESS = struct.Struct(">H")
-REPORT = struct.Struct(">HHBBBBbH")
+REPORT = struct.Struct(">HHBBBBBbH")
 NO_MODEM = 0xFFFF  # In a report's `parent` field.
 NO_MARGIN = -128
 AIRTIME_STEPS_PER_PERCENT = 4
@@ -36,6 +36,7 @@ class HealthReport(NamedTuple):
     airtime_steps: int
     queue_code: int  # The percentage in use, and `_FLASH_FAILED_FLAG`.
     drop_count: int
+    overload_percent: int  # Of about the last ten minutes, in which the node held its senders back.
     parent_margin_db: int
     battery_code: int  # 0: unknown; 1 to 101: the percentage plus 1; above that, millivolts.
 
@@ -126,6 +127,7 @@ class HealthSampler:
             100 * radio_status["queued_bytes"] // radio_status["queue_capacity_bytes"]
             + _FLASH_FAILED_FLAG * self.has_flash_failed,
             radio_status["packets_dropped"] - self._drop_count,
+            radio_status["overload_percent"],
         )
         self._sampled_at_s = now_s
         self._airtime_s, self._drop_count = radio_status["airtime_s"], radio_status["packets_dropped"]

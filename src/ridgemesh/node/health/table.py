@@ -30,6 +30,8 @@ _SILENCE_TIMEOUTS_S = {Role.GATEWAY: 3.2 * GATEWAY_INTERVAL_S, Role.RELAY: RELAY
 # missed a frame, and a report can have been in transit.
 _EVIDENCE_DELAY_MAX_S = 120.0
 _CONGESTED_QUEUE_PERCENT = 40
+_CONGESTED_OVERLOAD_PERCENT = 25
+_BRANCH_SHARE_MIN = 0.25  # Of a gateway's handhelds. An uplink for a smaller branch would not relieve it.
 
 
 def format_report(roster: Roster, report: HealthReport) -> dict[str, Any]:
@@ -40,6 +42,7 @@ def format_report(roster: Roster, report: HealthReport) -> dict[str, Any]:
         "airtime_percent": report.airtime_steps / AIRTIME_STEPS_PER_PERCENT,
         "queue_percent": report.queue_percent,
         "drop_count": report.drop_count,
+        "overload_percent": report.overload_percent,
         **report.get_battery(),
     }
 
@@ -148,10 +151,37 @@ class HealthTable:
             return "unconfirmed"
         if address in self._reports and self._reports[address][0].has_flash_failed:
             return "storage_failed"
-        is_congested = (
-            address in self._reports and self._reports[address][0].queue_percent >= _CONGESTED_QUEUE_PERCENT
+        return "congested" if self._is_congested(address) else "up"
+
+    def _is_congested(self, address: int) -> bool:
+        report = self._reports[address][0] if address in self._reports else None
+        return report is not None and (
+            report.queue_percent >= _CONGESTED_QUEUE_PERCENT
+            or report.overload_percent >= _CONGESTED_OVERLOAD_PERCENT
         )
-        return "congested" if is_congested else "up"
+
+    def _find_remedy(self, address: int, now_s: float) -> dict[str, Any]:
+        """Return the site at which another uplink or gateway would relieve the congested `address`.
+
+        A full relay fills its descendants, so the limit is the last congested relay on the way to the root.
+        """
+        for _ in self._reports:  # Reports of different ages can form a cycle.
+            parent = self._get_parent(address)
+            if not (self._get_parent(parent) and self.get_state(parent, now_s) == "congested"):
+                break
+            address = parent
+        if not self._get_parent(address):
+            branch_sizes = {
+                child: report.handheld_count
+                for child, (report, *_) in self._reports.items()
+                if report.parent == address
+                and report.handheld_count >= _BRANCH_SHARE_MIN * self._reports[address][0].handheld_count
+                and self.get_state(child, now_s) in ("up", "congested")
+            }
+            address = max(branch_sizes, key=branch_sizes.__getitem__, default=address)
+        is_gateway = self._roster.get_role(address) is Role.GATEWAY
+        action = "add_gateway" if is_gateway and not self._get_parent(address) else "add_uplink"
+        return {"action": action, "call_sign": self._roster.get_call_sign(address)}
 
     def get_margin_db(self, a: int, b: int, now_s: float) -> int | None:
         """Return the lower of the margins that `a` and `b` have reported for each other."""
@@ -170,11 +200,12 @@ class HealthTable:
         return margins_db
 
     def _create_record(self, address: int, role: Role, now_s: float) -> dict[str, Any]:
-        heard_at_s = self._heard_at_s.get(address)
+        heard_at_s, state = self._heard_at_s.get(address), self.get_state(address, now_s)
         return {
             "call_sign": self._roster.get_call_sign(address),
             "role": role.name.lower(),
-            "state": self.get_state(address, now_s),
+            "state": state,
+            "remedy": self._find_remedy(address, now_s) if state == "congested" else None,
             "silent_s": None if heard_at_s is None else round(now_s - heard_at_s),
             "report": self._format_report(address, now_s),
             "links": format_links(self._roster, self._collect_margins_db(address, now_s)),

@@ -37,6 +37,7 @@ _AIRTIME_GAIN = 0.05
 _RETRY_SHARE_TARGET = 0.5
 _RETRY_GAIN = 0.5
 _RETRY_LAG_MAX_S = 100.0  # A retry reports a loss of one interval ago, so longer intervals get less gain.
+_OVERLOAD_MEMORY_S = 600.0
 _HANDHELD_DECAY_PER_S = 0.04  # A saturated relay repeats its level every few seconds, unless it has failed.
 _OTHER_RELAY_DISCOUNT = 1.0
 _CONTROL_INTERVAL_COUNT = 8.0  # Updates and announces yield to messages.
@@ -56,6 +57,7 @@ class AdmissionController:
         self._handheld_airtime_s = self._airtime_s = 0.0  # Moving averages over the decoded frames.
         self._received_s = -math.inf
         self._is_answer = self._is_full = False  # Of the frame in the modem.
+        self._overload_share, self._sent_s = 0.0, now_s
 
     def _get_level(self, now_s: float) -> float:
         return max(self._level - _RELAY_DECAY_PER_S * (now_s - self._updated_s) / self._time_scale, 0.0)
@@ -72,6 +74,14 @@ class AdmissionController:
         level = self._get_level(now_s)
         return level if level >= _LEVEL_MIN else 0.0
 
+    def get_overload_share(self, now_s: float) -> float:
+        """Return the recent share of time in which this relay has held its senders back."""
+        elapsed_s = (now_s - self._sent_s) / self._time_scale
+        # A frame holds its hearers only for so long, and a relay in a cell sends none in contention.
+        held_s = min(elapsed_s, 2 * _FULL_PAUSE_S) * (self._is_full or self._level >= _LEVEL_MIN)
+        share = 1 - (1 - self._overload_share) * math.exp(-held_s / _OVERLOAD_MEMORY_S)
+        return share * math.exp((held_s - elapsed_s) / _OVERLOAD_MEMORY_S)
+
     def record_reception(self, airtime_s: float, is_from_handheld: bool, now_s: float) -> None:
         self._handheld_airtime_s += _AIRTIME_GAIN * (is_from_handheld * airtime_s - self._handheld_airtime_s)
         self._airtime_s += _AIRTIME_GAIN * (airtime_s - self._airtime_s)
@@ -79,6 +89,7 @@ class AdmissionController:
 
     def record_frame(self, is_full: bool, now_s: float) -> None:
         """Note that a frame goes to the modem. With `is_full`, it tells the handhelds to hold messages."""
+        self._overload_share, self._sent_s = self.get_overload_share(now_s), now_s
         self._is_answer = now_s <= self._received_s + _ANSWER_DELAY_S * self._time_scale
         self._is_full = is_full
 

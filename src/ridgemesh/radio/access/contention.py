@@ -144,6 +144,7 @@ class ContentionAccess:
             "admission_level": round(
                 max(self._admission.get_advertised_level(now_s), self._gate.get_level(now_s)), 1
             ),
+            "overload_percent": round(100 * self._admission.get_overload_share(now_s)),
             "duty_cycle": self._modem.limiter and self._modem.limiter.get_status(now_s),
         }
 

@@ -27,6 +27,10 @@ const STATES = {
   up: { rank: 4, tone: "success", label: "Up" },
   unknown: { rank: 5, tone: "neutral", label: "No report yet" },
 };
+const REMEDIES = {
+  add_uplink: (callSign) => `Give ${callSign} an uplink.`,
+  add_gateway: (callSign) => `Add a gateway among the teams around ${callSign}, or use more frequencies.`,
+};
 const TRACE_STATES = {
   pending: ["neutral", "Waiting"],
   answered: ["success", "Answered"],
@@ -35,20 +39,25 @@ const TRACE_STATES = {
 };
 
 let faults = [];
+let congestedRouters = [];
 let faultsCheckedAtMs = -Infinity;
 
 async function fetchHealth() {
   const health = await getJson("/health");
   faults = health.routers.filter(({ state }) => STATES[state].tone === "danger");
+  congestedRouters = health.routers.filter(({ remedy }) => remedy);
   faultsCheckedAtMs = performance.now();
   return health;
 }
 
-const getFaultOccurrence = () => `network:${faults.map((fault) => [fault.call_sign, fault.state])}`;
+const formatRemedy = ({ remedy }) => REMEDIES[remedy.action](remedy.call_sign);
+const listRemedies = () => [...new Set(congestedRouters.map(formatRemedy))].sort();
+const getFaultOccurrence = () =>
+  `network:${faults.length ? faults.map((fault) => [fault.call_sign, fault.state]) : listRemedies()}`;
 
 /** Update the faults that `createNetworkWarning` shows. A dismissal ends when they change. */
 export async function refreshFaults(status) {
-  if (status.role !== "coordinator" || !status.daemon.is_hub_connected) faults = [];
+  if (status.role !== "coordinator" || !status.daemon.is_hub_connected) [faults, congestedRouters] = [[], []];
   else if (performance.now() >= faultsCheckedAtMs + FAULT_CHECK_INTERVAL_MS) await fetchHealth();
   for (const key of Object.keys(localStorage))
     if (key.startsWith("dismissed:network:") && key !== `dismissed:${getFaultOccurrence()}`)
@@ -56,7 +65,11 @@ export async function refreshFaults(status) {
 }
 
 export function createNetworkWarning() {
-  if (!faults.length) return null;
+  if (!faults.length) {
+    const remedies = listRemedies().slice(0, LISTED_NAME_COUNT_MAX);
+    const text = `The radio is overloaded, so messages are slow. ${remedies.join(" ")}`;
+    return remedies.length ? { text, tone: "warning", occurrence: getFaultOccurrence() } : null;
+  }
   const names = faults.map((fault) => `${fault.call_sign} (${STATES[fault.state].label.toLowerCase()})`);
   const omittedCount = names.splice(LISTED_NAME_COUNT_MAX).length;
   const text = `Network fault: ${names.join(", ")}${omittedCount ? ` and ${omittedCount} more` : ""}.`;
@@ -87,6 +100,7 @@ function describeRouter(record, nowS) {
       `Started ${formatAge(nowS - report.age_s - report.uptime_s)} · reported ${formatAge(nowS - report.age_s)}`,
     );
   }
+  if (record.remedy) lines.push(`Overloaded ${report.overload_percent}% of the time. ${formatRemedy(record)}`);
   lines.push(...describeRadio(record));
   const isDown = ["silent", "no_modem", "receiver_failed"].includes(state);
   return { callSign, role, lines, links, location, parent: report?.parent, isDown, ...STATES[state] };
