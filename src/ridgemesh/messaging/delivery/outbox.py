@@ -11,7 +11,7 @@ A message that another coordinator sends is on standby: it has no attempts, and 
 import heapq
 import math
 from collections import Counter
-from collections.abc import Callable, Set
+from collections.abc import Callable, Mapping, Set
 from contextlib import suppress
 from typing import Any
 
@@ -300,6 +300,11 @@ class Outbox:
     def _request_dispatch(self, now_s: float) -> None:
         self._dispatch_at_s = now_s
         self._timer_s = min(self._timer_s, now_s)
+
+    @property
+    def entries(self) -> Mapping[bytes, OutboxEntry]:
+        """The pending messages by id, in the order of their submission."""
+        return self._entries
 
     def is_pending(self, message_id: bytes) -> bool:
         return message_id in self._entries
