@@ -198,6 +198,8 @@ def test_every_event_type_keeps_the_promises(tmp_path):
     report, line_counts = replay_scenario(tmp_path, 420, sends + faults)
     assert line_counts["shown"] == line_counts["delivered"] == len(sends)
     assert report["backbone"]["dropped"] > 100_000
+    cpu = report["cpu_by_role"]["gateway"]
+    assert 0 < cpu["running_share_max"] <= cpu["core_count"] < 1
 
 
 @pytest.mark.slow

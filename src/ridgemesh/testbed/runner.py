@@ -7,6 +7,7 @@ from typing import Any, TextIO
 from ridgemesh.backbone.hub.transport import Hub
 from ridgemesh.testbed.driver import ScenarioDriver
 from ridgemesh.testbed.monitor import RunMonitor
+from ridgemesh.testbed.recorder import Recorder
 from ridgemesh.testbed.replayer import EventReplayer
 from ridgemesh.testbed.report.backbone_bytes import summarize_backbone_bytes
 from ridgemesh.testbed.scenario.district import ScenarioDistrict, create_random
@@ -28,8 +29,9 @@ class ScenarioRunner(EventReplayer):
         trace_file: TextIO | None = None,
         is_plain_tnc: bool = False,
         hub_factories: Sequence[HubFactory] = (),
+        recorder: Recorder | None = None,
     ) -> None:
-        self.monitor = RunMonitor(scenario, district, scheduler, trace_file, is_plain_tnc)
+        self.monitor = RunMonitor(scenario, district, scheduler, trace_file, is_plain_tnc, recorder)
         self.medium, recorder = self.monitor.medium, self.monitor.recorder
         factories = hub_factories or [partial(Hub, HUB_TRANSPORT_ID, create_random(scenario.seed, "hub"))]
         backbones = [
@@ -47,7 +49,9 @@ class ScenarioRunner(EventReplayer):
 
     def finish_run(self) -> dict[str, Any]:
         """Run the checks that are due and return the report."""
-        report = self.monitor.finish_run()
+        return self.add_backbone_bytes(self.monitor.finish_run())
+
+    def add_backbone_bytes(self, report: dict[str, Any]) -> dict[str, Any]:
         message_count = report["messages"]["measured"]
         return report | {
             "backbone_bytes": summarize_backbone_bytes(self._scenario, self.backbones, message_count)

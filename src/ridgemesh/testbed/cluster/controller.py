@@ -7,14 +7,13 @@ import time
 from collections.abc import AsyncIterator, Callable
 from contextlib import ExitStack, closing
 from dataclasses import dataclass, field
-from functools import partial
-from typing import Any, TextIO, cast
+from typing import Any, TextIO
 
 from ridgemesh.core.errors import InputError
 from ridgemesh.daemon.connection import open_listener
 from ridgemesh.testbed.cluster.metrics import ProcessMetrics, merge_metrics
-from ridgemesh.testbed.cluster.run_record import RunRecord
-from ridgemesh.testbed.cluster.scheduler import RealTimeScheduler
+from ridgemesh.testbed.cluster.run_context import create_run_context
+from ridgemesh.testbed.cluster.run_record import RecordProcess
 from ridgemesh.testbed.cluster.shard_protocol import (
     JOIN_TIMEOUT_S,
     ShardConnection,
@@ -22,12 +21,8 @@ from ridgemesh.testbed.cluster.shard_protocol import (
     ShardPlan,
 )
 from ridgemesh.testbed.cluster.tasks import TaskFactory
-from ridgemesh.testbed.cluster.worker import MethodProxy, Worker
 from ridgemesh.testbed.monitor import RunMonitor
-from ridgemesh.testbed.recorder import Recorder
 from ridgemesh.testbed.replayer import get_node_name
-from ridgemesh.testbed.report.summary import count_frames
-from ridgemesh.testbed.scenario.district import create_district
 
 _logger = logging.getLogger(__name__)
 
@@ -69,23 +64,18 @@ class Controller:
         is_plain_tnc: bool,
         report_progress: Callable[[RunMonitor], None],
     ) -> None:
-        scenario = plan.scenario
-        self.scheduler = RealTimeScheduler(scenario.end_s, scenario.warmup_s)
-        district = create_district(scenario)
-        self._worker = Worker(
-            partial(RunRecord, scenario, district, trace_file, report_progress), self.scheduler
-        )
-        recorder = cast(Recorder, MethodProxy(self._worker.send_call, "recorder"))
-        self._monitor = RunMonitor(scenario, district, self.scheduler, None, is_plain_tnc, recorder)
+        context = create_run_context(plan.scenario)
+        self.scheduler = context.scheduler
+        self.record = RecordProcess(context, trace_file, report_progress)
+        self._monitor = RunMonitor(*context, None, is_plain_tnc, self.record.recorder)
         self._plan = plan
         self._shards: dict[int, _JoinedShard] = {}
         self._all_joined = asyncio.Event()
 
     async def start_run(self, resources: ExitStack, create_task: TaskFactory) -> None:
         """Wait for every shard, then start scenario time."""
-        await self._worker.start_process(resources)
-        self._report = asyncio.ensure_future(self._worker.receive_result())
-        create_task(self._report)  # An exception in the checker ends the run at once.
+        await self.record.start_process(resources)
+        self.record.monitor_process(create_task)
 
         def accept_connection(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
             connection = ShardConnection(self._plan.scenario, reader, writer, self.scheduler)
@@ -113,9 +103,6 @@ class Controller:
             shard.connection.send_message(ShardMessageType.START)
             shard.connection.send_message(ShardMessageType.STARTED)
 
-    def report_progress(self) -> None:
-        self._worker.send_call("report_progress")
-
     async def finish_run(self) -> dict[str, Any]:
         """Wait for the shards' databases and return the report."""
         shards = [shard for _, shard in sorted(self._shards.items())]
@@ -124,9 +111,9 @@ class Controller:
         metrics = [shard.metrics for shard in shards if shard.metrics]
         late_shares = [self.scheduler.late_share, *(s.connection.late_share for s in shards if s.metrics)]
         total = merge_metrics(metrics, self.scheduler.lag_max_s, late_shares)
-        self._worker.send_last_call("finish_run", {name for s in shards if s.metrics for name in s.names})
-        report: dict[str, Any] = await self._report | total.format_report_fields()
-        report["frames"] = count_frames(self._monitor.medium)
+        surviving_names = {name for shard in shards if shard.metrics for name in shard.names}
+        report = await self.record.finish_run(self._monitor.medium, surviving_names)
+        report |= total.format_report_fields(self._plan.scenario.roles)
         report["shards"] = [
             {
                 "shard": shard.index,
@@ -183,7 +170,7 @@ class Controller:
             case [ShardMessageType.POWER_OFF, name]:
                 modems[name].power_off()
             case [ShardMessageType.DATABASE, name, data]:
-                self._worker.send_call("audit_database", name, data)
+                self.record.audit_database(name, data)
             case [ShardMessageType.FINISH, *fields]:
                 shard.metrics = ProcessMetrics(*fields)
                 shard.connection.close()
@@ -199,4 +186,4 @@ class Controller:
         for name in shard.names:
             if modem := self._monitor.medium.modems.get(name):
                 modem.power_off()
-        self._worker.send_call("record_lost_nodes", shard.names)
+        self.record.record_lost_nodes(shard.names)

@@ -29,11 +29,10 @@ from ridgemesh.testbed.cluster.modem_server import ModemServer
 from ridgemesh.testbed.cluster.node_setup import provision_scenario_node
 from ridgemesh.testbed.cluster.observer import EndpointObserver
 from ridgemesh.testbed.cluster.processes import ForkClient, SupervisedProcess
-from ridgemesh.testbed.cluster.scheduler import RealTimeScheduler
+from ridgemesh.testbed.cluster.run_context import RunContext
 from ridgemesh.testbed.cluster.serial_modems import SERIAL_SERVER_CLASSES
 from ridgemesh.testbed.cluster.tasks import TaskFactory
 from ridgemesh.testbed.replayer import EventReplayer
-from ridgemesh.testbed.scenario.district import create_district
 from ridgemesh.testbed.scenario.model import CalloutEvent, FaultEvent, Scenario, SendEvent
 from ridgemesh.testbed.scenario.schema import Disk
 from ridgemesh.testbed.sim.backbone_network import HubFactory
@@ -41,7 +40,7 @@ from ridgemesh.testbed.sim.backbone_network import HubFactory
 OUTSIDERS_PER_PROCESS = 100
 DESCRIPTORS_PER_NODE = 4
 RETRY_INTERVAL_S = 0.05
-MEMORY_SAMPLE_INTERVAL_S = 20
+USAGE_SAMPLE_INTERVAL_S = 20
 
 _LOOPBACK_HOST = "127.0.0.1"
 _ResultT = TypeVar("_ResultT")
@@ -75,15 +74,13 @@ class ProcessDriver:
 
     def __init__(
         self,
-        scenario: Scenario,
+        context: RunContext,
         names: Sequence[str],
         hub_addresses: Sequence[TcpAddress],
         fork_client: ForkClient,
         create_task: TaskFactory,
     ) -> None:
-        self.scenario = scenario
-        self.district = create_district(scenario)
-        self.scheduler = RealTimeScheduler(scenario.end_s, scenario.warmup_s)
+        self.scenario, self.district, self.scheduler = context
         self.hub_factories: list[HubFactory] = [
             partial(ExternalHub, address, self.scheduler) for address in hub_addresses
         ]
@@ -93,7 +90,7 @@ class ProcessDriver:
         }
         self.clients: dict[str, NodeClient] = {}
         self.processes: dict[str, SupervisedProcess] = {}  # By node name.
-        for group in group_nodes(scenario, names):
+        for group in group_nodes(self.scenario, names):
             directories = {name: self.directories[name] for name in group}
             process = SupervisedProcess(fork_client, directories, self._handle_unexpected_exit)
             self.processes |= dict.fromkeys(group, process)
@@ -120,14 +117,14 @@ class ProcessDriver:
             self._create_task(process.supervise_process())
         for observer in self._observers.values():
             self._create_task(observer.observe_events())
-        self._create_task(self._monitor_memory())
+        self._create_task(self._monitor_usage())
         self.runner.start_run()
         self.scheduler.start_clock()
 
     async def finish_nodes(self) -> ProcessMetrics:
         """Stop every node and audit its disk."""
         self.runner.request_statuses()
-        await self._sample_memory()
+        await self._sample_usage()
         await asyncio.gather(*(self._run_operation(p, p.kill_process) for p in self._distinct_processes))
         for name, observer in self._observers.items():
             observer.stop_observing()
@@ -138,12 +135,18 @@ class ProcessDriver:
             for name, process in self.processes.items()
             if process.peak_pss_bytes is not None
         }
+        cpu_shares = {
+            next(iter(process.directories)): shares
+            for process in self._distinct_processes
+            if (shares := process.compute_cpu_shares())
+        }
         backbones = self.runner.backbones
         return ProcessMetrics(
             len(self._distinct_processes),
             self.scheduler.lag_max_s,
             self.scheduler.late_share,
             pss_bytes,
+            cpu_shares,
             dict(sum((backbone.dropped_packet_counts for backbone in backbones), Counter[str]())),
             sum(backbone.dropped_load_bytes for backbone in backbones),
         )
@@ -151,14 +154,14 @@ class ProcessDriver:
     def _audit_database(self, name: str, database: sqlite3.Connection) -> None:
         self.runner.recorder.audit_store(name, MessageStore(database))
 
-    async def _monitor_memory(self) -> None:
+    async def _monitor_usage(self) -> None:
         while True:
-            await asyncio.sleep(MEMORY_SAMPLE_INTERVAL_S)
-            await self._sample_memory()
+            await asyncio.sleep(USAGE_SAMPLE_INTERVAL_S)
+            await self._sample_usage()
 
-    async def _sample_memory(self) -> None:
+    async def _sample_usage(self) -> None:
         for process in self._distinct_processes:
-            await asyncio.to_thread(process.sample_memory)
+            await asyncio.to_thread(process.sample_usage, self.scheduler.is_measuring)
 
     async def call_api(self, name: str, request: Callable[[NodeClient], _ResultT]) -> _ResultT:
         """Repeat the idempotent `request` until node `name`, which may be booting, answers."""

@@ -12,6 +12,7 @@ from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass, field
 from pathlib import Path
+from typing import NamedTuple
 
 from ridgemesh.core.errors import InputError
 
@@ -27,6 +28,15 @@ class Child:
     process_id: int | None = None  # None before the fork and after the exit.
     exit_code: int = 0  # Negative for a signal.
     exited: asyncio.Event = field(default_factory=asyncio.Event)
+
+
+class _CpuSample(NamedTuple):
+    """The cumulative times of a process's main thread."""
+
+    process_id: int
+    time_s: float
+    running_s: float
+    runnable_s: float  # It waited for a core.
 
 
 class ForkClient:
@@ -96,6 +106,8 @@ class SupervisedProcess:
     ) -> None:
         self.directories = directories
         self.peak_pss_bytes: int | None = None
+        self._cpu_sample: _CpuSample | None = None
+        self._measured_s = self._running_s = self._runnable_s = 0.0
         self.operation_lock = asyncio.Lock()  # Keeps scenario events in order.
         self._log_path = next(iter(directories.values())) / "node.log"
         self._fork_client = fork_client
@@ -147,8 +159,8 @@ class SupervisedProcess:
             if child is self._child:
                 self.start_process()
 
-    def sample_memory(self) -> None:
-        """Update `peak_pss_bytes`. It stays None where the system reports no proportional set size."""
+    def sample_usage(self, is_measuring: bool) -> None:
+        """Update `peak_pss_bytes`, and with `is_measuring` the CPU times, where the system reports them."""
         child = self._child
         if child is None or child.process_id is None:
             return
@@ -156,6 +168,22 @@ class SupervisedProcess:
             text = Path(f"/proc/{child.process_id}/smaps_rollup").read_text()
             if match := re.search(r"^Pss:\s+(\d+) kB", text, re.MULTILINE):
                 self.peak_pss_bytes = max(self.peak_pss_bytes or 0, int(match[1]) * 1024)
+        if is_measuring:
+            with suppress(OSError):
+                self._sample_cpu(child.process_id)
+
+    def _sample_cpu(self, process_id: int) -> None:
+        running_ns, runnable_ns, _ = map(int, Path(f"/proc/{process_id}/schedstat").read_text().split())
+        sample = _CpuSample(process_id, time.monotonic(), running_ns / 1e9, runnable_ns / 1e9)
+        previous, self._cpu_sample = self._cpu_sample, sample
+        if previous and previous.process_id == process_id:
+            self._measured_s += sample.time_s - previous.time_s
+            self._running_s += sample.running_s - previous.running_s
+            self._runnable_s += sample.runnable_s - previous.runnable_s
+
+    def compute_cpu_shares(self) -> list[float]:
+        """Return the shares of the sampled time that it ran and that it waited for a core, if it has any."""
+        return [t / self._measured_s for t in (self._running_s, self._runnable_s) if self._measured_s]
 
     def read_log_tail(self, line_count: int = 12) -> str:
         lines = self._log_path.read_text(errors="replace").splitlines() if self._log_path.exists() else []

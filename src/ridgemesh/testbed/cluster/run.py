@@ -9,9 +9,11 @@ from typing import Any, TextIO, TypeVar
 from ridgemesh.node.config import TcpAddress
 from ridgemesh.testbed.cluster.backbone_server import check_hub
 from ridgemesh.testbed.cluster.controller import Controller
-from ridgemesh.testbed.cluster.orchestrator import Cluster
+from ridgemesh.testbed.cluster.orchestrator import BenchmarkCluster, Cluster
 from ridgemesh.testbed.cluster.process_driver import ProcessDriver, raise_descriptor_limit
 from ridgemesh.testbed.cluster.processes import ForkClient, open_fork_server
+from ridgemesh.testbed.cluster.run_context import create_run_context
+from ridgemesh.testbed.cluster.run_record import RecordProcess
 from ridgemesh.testbed.cluster.scheduler import RealTimeScheduler
 from ridgemesh.testbed.cluster.shard import Shard
 from ridgemesh.testbed.cluster.shard_protocol import ShardPlan
@@ -59,7 +61,9 @@ def open_cluster(
     hub_addresses: Sequence[TcpAddress] = (),
 ) -> AbstractAsyncContextManager[Cluster]:
     """Yield the cluster at scenario time 0. On exit, its processes and directory are gone."""
-    return _open_driver(partial(Cluster, scenario, trace_file, is_plain_tnc), hub_addresses)
+    return _open_driver(
+        partial(Cluster, create_run_context(scenario), trace_file, is_plain_tnc), hub_addresses
+    )
 
 
 async def run_cluster(
@@ -70,9 +74,14 @@ async def run_cluster(
     report_progress: Callable[[RunMonitor], None],
 ) -> dict[str, Any]:
     """Replay `scenario` on this machine and return the report."""
-    async with open_cluster(scenario, trace_file, is_plain_tnc, hub_addresses) as cluster:
-        await _wait_for_end(cluster.scheduler, partial(report_progress, cluster.runner.monitor))
-        return await cluster.finish_cluster()
+    context = create_run_context(scenario)
+    record = RecordProcess(context, trace_file, report_progress)
+    with ExitStack() as resources:
+        await record.start_process(resources)
+        create_cluster = partial(BenchmarkCluster, context, record, is_plain_tnc)
+        async with _open_driver(create_cluster, hub_addresses) as cluster:
+            await _wait_for_end(cluster.scheduler, record.report_progress)
+            return await cluster.finish_cluster()
 
 
 async def run_controller(
@@ -86,7 +95,7 @@ async def run_controller(
         async with open_background_tasks() as create_task:
             controller = Controller(plan, trace_file, is_plain_tnc, report_progress)
             await controller.start_run(resources, create_task)
-            await _wait_for_end(controller.scheduler, controller.report_progress)
+            await _wait_for_end(controller.scheduler, controller.record.report_progress)
             return await controller.finish_run()
 
 

@@ -8,6 +8,7 @@ from typing import Any
 from ridgemesh.testbed.sim.scheduler import VirtualScheduler
 
 LAG_TOLERANCE_S = 0.1  # The default modem's own jitter.
+RETUNING_LAG_TOLERANCE_S = 0.035  # The guard interval of a slot in a cell.
 
 
 class RealTimeScheduler(VirtualScheduler):
@@ -16,8 +17,9 @@ class RealTimeScheduler(VirtualScheduler):
     Call `advance_clock` before passing an input from a socket or a thread to the testbed.
     """
 
-    def __init__(self, end_s: float, warmup_s: float = 0) -> None:
+    def __init__(self, end_s: float, warmup_s: float = 0, lag_tolerance_s: float = LAG_TOLERANCE_S) -> None:
         super().__init__()
+        self.lag_tolerance_s = lag_tolerance_s
         self.lag_max_s = 0.0  # The longest that a callback ran after its scheduled time.
         self.finished = asyncio.Event()
         self._end_s = end_s
@@ -35,7 +37,7 @@ class RealTimeScheduler(VirtualScheduler):
 
     @property
     def late_share(self) -> float:
-        """The share of the time after the warm-up in which a callback was over `LAG_TOLERANCE_S` late."""
+        """The share of the time after the warm-up in which a callback was over `lag_tolerance_s` late."""
         return self._late_s and self._late_s / max(self._late_s, self.now_s - self._warmup_s)
 
     def start_clock(self) -> None:
@@ -53,7 +55,7 @@ class RealTimeScheduler(VirtualScheduler):
         elapsed_s = self._loop.time() - self._origin_s
         due_s = self.find_next_time_s()
         self.lag_max_s = max(self.lag_max_s, elapsed_s - due_s)
-        self._late_s += max(0, elapsed_s - max(due_s + LAG_TOLERANCE_S, self._warmup_s))
+        self._late_s += max(0, elapsed_s - max(due_s + self.lag_tolerance_s, self._warmup_s))
         self._deadline_s = -math.inf
         self.run_until(min(elapsed_s, self._end_s))
         if not self.finished.is_set():

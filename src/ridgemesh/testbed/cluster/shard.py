@@ -3,7 +3,6 @@
 import asyncio
 import gc
 import sqlite3
-import zlib
 from collections.abc import Callable, Sequence
 from contextlib import ExitStack, suppress
 from typing import Protocol, cast
@@ -14,6 +13,8 @@ from ridgemesh.node.config import RADIO_ROLES, TcpAddress
 from ridgemesh.testbed.cluster.connect import connect_with_retries
 from ridgemesh.testbed.cluster.process_driver import ProcessDriver
 from ridgemesh.testbed.cluster.processes import ForkClient
+from ridgemesh.testbed.cluster.run_context import create_run_context
+from ridgemesh.testbed.cluster.run_record import compress_database
 from ridgemesh.testbed.cluster.shard_protocol import (
     HEARTBEAT_INTERVAL_S,
     JOIN_TIMEOUT_S,
@@ -94,7 +95,7 @@ class Shard(ProcessDriver):
         create_task: TaskFactory,
     ) -> None:
         scenario, names = plan.scenario, plan.list_names(shard_index)
-        super().__init__(scenario, names, hub_addresses, fork_client, create_task)
+        super().__init__(create_run_context(scenario), names, hub_addresses, fork_client, create_task)
         self._plan = plan
         self._index = shard_index
         self._started = asyncio.Event()
@@ -152,10 +153,7 @@ class Shard(ProcessDriver):
         await self._disconnected.wait()
 
     def _audit_database(self, name: str, database: sqlite3.Connection) -> None:
-        database.execute("PRAGMA journal_mode = OFF")  # SQLite cannot deserialize a WAL database.
-        self._send_to_controller(
-            ShardMessageType.DATABASE, name, zlib.compress(database.serialize(), level=1)
-        )
+        self._send_to_controller(ShardMessageType.DATABASE, name, compress_database(database))
 
     def _send_to_controller(self, message_type: ShardMessageType, *arguments: object) -> None:
         self._connection.send_message(message_type, *arguments)

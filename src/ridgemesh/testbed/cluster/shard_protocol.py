@@ -17,7 +17,7 @@ import msgpack
 
 from ridgemesh.backbone.packet import BackbonePacket, parse_packet
 from ridgemesh.node.config import TcpAddress
-from ridgemesh.testbed.cluster.scheduler import LAG_TOLERANCE_S, RealTimeScheduler
+from ridgemesh.testbed.cluster.scheduler import RealTimeScheduler
 from ridgemesh.testbed.scenario.model import Event, Scenario
 
 HEARTBEAT_INTERVAL_S = 1
@@ -137,7 +137,7 @@ class ShardConnection:
     def _record_round_trip(self, round_trip_s: float) -> None:
         if self._scheduler.is_measuring:
             self._echo_count += 1
-            self._late_echo_count += round_trip_s > 2 * LAG_TOLERANCE_S
+            self._late_echo_count += round_trip_s > 2 * self._scheduler.lag_tolerance_s
 
     def close(self) -> None:
         self._flush_messages()
