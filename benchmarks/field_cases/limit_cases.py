@@ -13,6 +13,8 @@ from ridgemesh.testbed.report.summary import ON_TIME_SHARE_MIN
 _OVERLOAD_FACTORS = 1, 2, 5
 _WORST_DISTRICT_LOAD = 7000
 _DEAF_NOISE_DB = 100
+_CANYON_SHARE_MIN = 0.95
+_FINITE_LIMIT_S = 10**6  # Any proof before the end of the run.
 
 _COMMAND = {"command": True}
 _CELLS = _COMMAND | {"frequencies": 8}
@@ -114,7 +116,41 @@ def _list_coverage_figures(load):
 
 
 def _list_shift_figures(load):
-    return [Figure("shown", partial(figures.measure_shown_share, labels=["never_both_on"]))]
+    return [
+        Figure("shown", partial(figures.measure_shown_share, labels=["never_both_on"]), minimum=1),
+        _create_share_figure("never_both_on", 1, limit_s=_FINITE_LIMIT_S),
+    ]
+
+
+def _list_canyon_figures(two_limit_s, load):
+    return [
+        _create_share_figure("one", _CANYON_SHARE_MIN),
+        _create_share_figure("two", _CANYON_SHARE_MIN, limit_s=two_limit_s),
+        _create_share_figure("sos", 1, limit_s=two_limit_s),
+        *(
+            Figure(f"{label}_median_s", partial(figures.measure_median_s, labels=[label]), ".0f")
+            for label in dead_zones.CANYON_DEPTHS
+        ),
+        ON_TIME,
+    ]
+
+
+def _list_carrier_figures(load):
+    return [
+        Figure("sos_shown_60_s", partial(dead_zones.measure_carried_share, "sos", 60), minimum=1),
+        Figure("text_shown_300_s", partial(dead_zones.measure_carried_share, "text", 300), minimum=1),
+        Figure("slowest_sos_s", partial(dead_zones.measure_slowest_carried_s, "sos"), ".0f"),
+        Figure("proven", partial(measure_share, labels=["sos", "text"], limit_s=_FINITE_LIMIT_S)),
+        Figure("order_shown", partial(figures.measure_shown_share, labels=["order"])),
+    ]
+
+
+def _list_return_figures(load):
+    labels = dead_zones.RETURN_LABELS
+    return [
+        *(_create_share_figure(label, 1, limit_s=_FINITE_LIMIT_S) for label in labels),
+        *(Figure(f"{label}_s", partial(dead_zones.measure_return_delay_s, label), ".0f") for label in labels),
+    ]
 
 
 def _create_overload_case(load, **settings):
@@ -205,6 +241,15 @@ DEAD_ZONE_CASES = {
         (1000,), (Variant(dead_zones.build_out_of_coverage),), _list_coverage_figures, _COMMAND
     ),
     "disjoint-shifts": Case(
-        (1000,), (Variant(dead_zones.build_disjoint_shifts),), _list_shift_figures, _COMMAND
+        (2000,), (Variant(dead_zones.build_disjoint_shifts),), _list_shift_figures, _COMMAND
     ),
+    "canyons": Case(
+        (2000,), (Variant(dead_zones.build_canyons),), partial(_list_canyon_figures, 120), _COMMAND
+    ),
+    "canyons-cells": Case(
+        (10000,), (Variant(dead_zones.build_canyons),), partial(_list_canyon_figures, 240), _CELLS
+    ),
+    "carriers": Case((2000,), (Variant(dead_zones.build_carriers),), _list_carrier_figures, _COMMAND),
+    "carriers-cells": Case((10000,), (Variant(dead_zones.build_carriers),), _list_carrier_figures, _CELLS),
+    "return": Case((2000,), (Variant(dead_zones.build_return),), _list_return_figures, _COMMAND),
 }

@@ -28,6 +28,12 @@ _NOTICE_LABELS = {
 
 RecordT = TypeVar("RecordT")
 
+_CUSTODY_TEXTS = {
+    "forwarded": "passed on by {}, not confirmed yet",
+    "carried": "carried by {}",
+    "at_gateway": "waiting at a gateway, {}",
+}
+
 
 def escape_text(text: str) -> str:
     return _UNSAFE_CHARACTERS.sub(lambda match: ascii(match[0])[1:-1], text)
@@ -96,6 +102,10 @@ def _format_signer(signer: str | None, recipient: str | None) -> str:
 
 def _format_status(message: DeliveryRecord | OutboxRecord) -> str:
     reason = message["pending_reason"]
+    if reason in _CUSTODY_TEXTS:
+        return (
+            f"{message['status']} ({_CUSTODY_TEXTS[reason].format(escape_text(message['held_by'] or '?'))})"
+        )
     return f"{message['status']} ({reason.replace('_', ' ')})" if reason else message["status"]
 
 

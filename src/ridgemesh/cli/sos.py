@@ -31,7 +31,13 @@ def _format_state(alert: SosRecord) -> str:
 
 
 def _print_warnings(client: NodeClient) -> None:
-    for warning in client.get_status()["messages"]["warnings"]:
+    status = client.get_status()
+    for warning in status["messages"]["warnings"]:
+        click.echo(f"Warning: {warning}", err=True)
+    for call_sign in status.get("custody", {}).get("unconfirmed_emergencies", ()):
+        warning = (
+            f"this radio carries an emergency of {escape_text(call_sign)}, which command has not received yet"
+        )
         click.echo(f"Warning: {warning}", err=True)
 
 

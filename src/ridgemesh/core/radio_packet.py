@@ -4,7 +4,7 @@ from enum import IntEnum
 from typing import NamedTuple
 
 UPLINK_ADDRESS = 0  # As a destination, the nearest gateway; as a source, the gateway or its backbone.
-NEARBY_ADDRESS = 0x1FFE  # As the destination of a GROUP packet, every handheld in range of its sender.
+NEARBY_ADDRESS = 0x1FFE  # As a destination, every handheld in range of the sender.
 PAYLOAD_BYTES_MAX = 560  # Holds the largest packet of an outsider; the network fragments long payloads.
 PROBE_BYTES_MAX = 2  # A gateway's own requests for an announce or a health report. No reply is that short.
 RETRY_TIMEOUT_S = 180.0  # The radio network repairs nearly every loss by itself within this time.
@@ -30,6 +30,7 @@ class PacketKind(IntEnum):
     CERTIFICATE = 15  # A member's certificate, a page of the authority's statement, or a request for one.
 
 
+CUSTODY_KINDS = PacketKind.BUNDLE, PacketKind.CUSTODY
 _OUTSIDER_KINDS = (
     PacketKind.FRAGMENT,
     PacketKind.GATEWAY_CONTROL,

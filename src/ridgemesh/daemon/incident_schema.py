@@ -57,6 +57,7 @@ class DeliveryRecord(PeerRecord):
     message_id: str
     status: str
     pending_reason: str | None
+    held_by: str | None  # The call sign of the node that has taken a copy of a pending message.
     proven_at_s: float | None
     proven_by: str | None  # The call sign of the member that signed.
 

@@ -79,6 +79,7 @@ class OutboxRecord(MailboxRecord):
     expires_at_s: float
     status: str
     pending_reason: str | None
+    held_by: str | None  # The call sign of the node that has taken a copy of a pending message.
     proof: ProofRecord | None
     is_resent: bool
     is_shared: bool  # Every coordinator sees it.

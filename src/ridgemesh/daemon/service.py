@@ -34,6 +34,7 @@ from ridgemesh.daemon.watchdog import run_watchdog
 from ridgemesh.gateway.log_store.store import DEFAULT_STORE_BYTES
 from ridgemesh.node.config import ENDPOINT_ROLES, ROUTER_ROLES
 from ridgemesh.node.context import EndpointPorts, NodeContext
+from ridgemesh.node.custody import get_custody_bytes
 from ridgemesh.node.directory import (
     ProvisionedNode,
     generate_api_token,
@@ -208,6 +209,9 @@ class NodeService:
         if config.role is Role.GATEWAY:
             flash = resources.enter_context(closing(FileFlash(layout.flash)))
             log_flash = resources.enter_context(closing(FileFlash(layout.log_store, DEFAULT_STORE_BYTES)))
+        custody_flash = None
+        if size_bytes := get_custody_bytes(config.role):
+            custody_flash = resources.enter_context(closing(FileFlash(layout.custody_store, size_bytes)))
         if config.role in ENDPOINT_ROLES:
             from ridgemesh.daemon.host import SystemHost
             from ridgemesh.messaging.store.database import open_database
@@ -227,6 +231,7 @@ class NodeService:
             uplink=self._uplink,
             flash=flash,
             log_flash=log_flash,
+            custody_flash=custody_flash,
             read_presigned_announces=partial(read_presigned_announces, layout),
             endpoint=endpoint,
             is_call_sign_public=config.is_call_sign_public,

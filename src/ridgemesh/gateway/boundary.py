@@ -89,6 +89,7 @@ class Boundary:
         node: NodePort,
         random: Random,
         now_s: float,
+        custody_flash: Flash | None = None,
     ) -> None:
         self.phase = Phase.OFFLINE
         self._node = node
@@ -121,7 +122,7 @@ class Boundary:
         self._pacer = AnnouncePacer(self._session, self.channel, now_s)
         # Its table of owners comes out of `radio_bytes`, so that the whitelist keeps its capacity.
         self._log = LogServer(arena, log_flash, self.channel, uplink, random)
-        self._create_forwarders(arena, radio_parameters, now_s)
+        self._create_forwarders(arena, radio_parameters, custody_flash, now_s)
 
     def _create_whitelist(self, arena: Arena, short_address: int, radio_bytes: int, now_s: float) -> None:
         """Give the whitelist all of `arena` but `radio_bytes` and the state of the parts that follow it."""
@@ -138,7 +139,9 @@ class Boundary:
         )
         self._filter = BoundaryFilter(arena, whitelist.tables, self._identity.address, self._receive_packet)
 
-    def _create_forwarders(self, arena: Arena, radio_parameters: RadioParameters, now_s: float) -> None:
+    def _create_forwarders(
+        self, arena: Arena, radio_parameters: RadioParameters, custody_flash: Flash | None, now_s: float
+    ) -> None:
         """Create the radio, and the parts that move packets between it and the backbone."""
         whitelist, channel, random = self.whitelist, self.channel, self._random
         cache, hold_queue = HandheldCache(whitelist.tables[EntryKind.REMOTE]), HoldQueue(arena)
@@ -149,7 +152,17 @@ class Boundary:
         aggregator = ProofAggregator(channel.roster, attachments, first_ids, radio_parameters.mtu_bytes)
         backlog = self.backlog = RadioBacklog(arena, attachments, radio_parameters)
         router = self._router = DeliveryRouter(
-            arena, channel, attachments, backlog, cache, hold_queue, aggregator, random, self._log
+            arena,
+            channel,
+            attachments,
+            backlog,
+            cache,
+            hold_queue,
+            aggregator,
+            random,
+            self._log,
+            custody_flash,
+            now_s,
         )
         paths = self._paths = PathStateMachine(
             whitelist,
@@ -219,6 +232,7 @@ class Boundary:
             self._outbound.hold_queue.get_timer(),
             self._attachments.timer_s,
             self._router.dispatcher.timer_s,
+            self._router.custody.timer_s if self._router.custody and self._is_online() else math.inf,
             self._peer_query_end_s,
             self._boots.timer_s,
             self.whitelist.next_tick_s,
@@ -236,6 +250,8 @@ class Boundary:
         self._outbound.release_held_packets(now_s)
         for packet in self._router.dispatcher.handle_timer(now_s):
             self._outbound.handle_expired_delivery(packet, now_s)
+        if self._router.custody and self._is_online():
+            self._router.custody.handle_timer(now_s)
         self._attachments.handle_timer(now_s)
         self._paths.handle_timer(now_s)
         if now_s >= self.whitelist.next_tick_s:
@@ -253,6 +269,7 @@ class Boundary:
             },
             "whitelist": self.whitelist.get_status(),
             "log_store": self._log.store.get_status(),
+            **({"custody": self._router.custody.get_status()} if self._router.custody else {}),
             "outbound": {
                 "forwarded": self._outbound.forwarded_count,
                 "refused": self._outbound.refused_count,
@@ -444,6 +461,8 @@ class Boundary:
                 source = packet.source or self.channel.own_short_address * (packet.kind is PacketKind.PROOF)
                 self._router.dispatcher.send_packet(packet._replace(source=source), now_s)
             self._router.dispatcher.repeat_packets(batch.list_reachable_handhelds(), now_s)
+            if self._router.custody:
+                self._router.custody.record_mentions(batch.list_recent_handhelds(), now_s)
             if batch.has_come_online:
                 self._paths.handle_peer_restart(now_s)
         else:

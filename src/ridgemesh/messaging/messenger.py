@@ -8,13 +8,15 @@ from typing import Any
 
 from ridgemesh.core.errors import InputError, MalformedPacketError, StorageError
 from ridgemesh.core.payloads import Payload
-from ridgemesh.core.radio_packet import Packet, PacketKind
+from ridgemesh.core.radio_packet import CUSTODY_KINDS, Packet, PacketKind
 from ridgemesh.core.sizes import ADDRESS_BYTES
 from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES, Member, Role
+from ridgemesh.custody.coordinator import CoordinatorCustody
 from ridgemesh.messaging.clock import CHECKPOINT_INTERVAL_S, CLOCK_STEP_MIN_S
 from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.delivery.abbreviations import REJECTION
 from ridgemesh.messaging.delivery.broadcasts import Broadcaster
+from ridgemesh.messaging.delivery.bundling import Bundler
 from ridgemesh.messaging.delivery.command_keys import MISSING_KEY_WARNING
 from ridgemesh.messaging.delivery.fanout import NoticeFanout
 from ridgemesh.messaging.delivery.flows import Transfer
@@ -73,6 +75,20 @@ class Messenger:
             self._members.command_keys,
             self._handle_received_notice,
             self._handle_repetition,
+        )
+        self.bundler = Bundler(
+            context,
+            self._outbox,
+            self._members,
+            self._receiver,
+            self.receive_member_packet,
+            self.count_errors,
+        )
+        # A handheld's custody needs its radio and its flash, and belongs to its node.
+        self.custody = (
+            CoordinatorCustody(context.short_address, context.roster, self.bundler, context.offer_packet)
+            if context.roster and not context.profile.is_radio
+            else None
         )
         self._outsiders = LxmfEndpoint(context, self._outbox, self._replies, now_s)
         self.broadcasts = Broadcaster(
@@ -238,9 +254,11 @@ class Messenger:
         return self._has_active_emergency() and self._members.find_destination(COMMAND_RECIPIENT) is None
 
     def receive_member_packet(self, packet: Packet, now_s: float) -> None:
-        """Handle a MESSAGE, PROOF or GROUP packet."""
+        """Handle a MESSAGE, PROOF or GROUP packet, or at a coordinator one of `CUSTODY_KINDS`."""
         with self.count_errors():
-            if packet.kind == PacketKind.PROOF:
+            if self.custody and packet.kind in CUSTODY_KINDS:
+                self.custody.receive_packet(packet, now_s)
+            elif packet.kind == PacketKind.PROOF:
                 self._members.receive_proof(packet, now_s)
             elif packet.kind == PacketKind.GROUP:
                 self.broadcasts.receive_broadcast(packet.payload, now_s)
@@ -304,6 +322,7 @@ class Messenger:
             self._receiver.timer_s,
             self._checkpoint_timer_s,
             self._replies.timer_s,
+            self.custody.timer_s if self.custody else math.inf,
         )
 
     def handle_timer(self, now_s: float) -> None:
@@ -326,6 +345,7 @@ class Messenger:
     def get_status(self, now_s: float) -> dict[str, Any]:
         return self._outbox.get_status(now_s) | {
             "warnings": self.list_warnings(),
+            **({"reached_through_handhelds": self.custody.describe_reaches(now_s)} if self.custody else {}),
             "rejected_packets": self.rejected_count,
             "refused_outsider_messages": self._refused_count,
             **self._damage_counts,
@@ -335,6 +355,8 @@ class Messenger:
 
     def _receive_envelope(self, packet: Packet, now_s: float) -> None:
         sender, record, reply = self._receiver.receive_envelope(packet, now_s)
+        if self.custody and record:
+            self.custody.record_mentions([packet.source], now_s)
         if reply:
             self._replies.send_reply(reply, now_s)
         if record is None:
@@ -361,6 +383,8 @@ class Messenger:
         self._outsiders.handle_timer(now_s)
         self._outbox.handle_timer(now_s)
         self._presence.handle_timer(now_s)
+        if self.custody:
+            self.custody.handle_timer(now_s)
 
     def _has_active_emergency(self) -> bool:
         """Return whether an emergency still needs a coordinator. A subclass may extend it."""

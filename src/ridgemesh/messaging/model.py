@@ -188,6 +188,10 @@ class PendingReason(StrEnum):
     RETRY_BACKOFF = "retry_backoff"  # An attempt timed out and the next is not due yet.
     REFUSED = "refused"  # The gateway's whitelist is full and it named a retry time.
     STORAGE_FAILED = "storage_failed"  # An attempt cannot be recorded, for example on a full disk.
+    # Another node has taken a copy. The outbox goes on retrying, and none of these is a delivery.
+    FORWARDED = "forwarded"  # By a handheld that has a next hop.
+    CARRIED = "carried"  # By a handheld that has none.
+    AT_GATEWAY = "at_gateway"  # It waits there for the recipient.
 
 
 @dataclass(frozen=True, slots=True)

@@ -152,7 +152,9 @@ class CommandTransport(MemberTransport):
 
     def _receive_delivery(self, sender: int, delivery: Delivery, now_s: float) -> None:
         packet, key = delivery.packet, (sender, delivery.delivery_id)
-        is_envelope = packet.kind is PacketKind.MESSAGE and packet.destination == COMMAND_ADDRESS
+        is_envelope = (
+            packet.kind in (PacketKind.MESSAGE, PacketKind.BUNDLE) and packet.destination == COMMAND_ADDRESS
+        )
         if not is_envelope or key in self._delivery_ids:
             super()._receive_delivery(sender, delivery, now_s)
         elif len(self._requests) < _QUEUED_COUNT_MAX or packet.is_emergency or key in self._requests:
@@ -215,7 +217,7 @@ class CommandTransport(MemberTransport):
             due_s = now_s + (self._random.uniform(0, _COMPETING_REPLY_DELAY_S_MAX) if is_competing else 0)
             delivery_id = delivery.delivery_id ^ packet.kind  # A fragment status must not displace a proof.
             reply = PendingDelivery(due_s, delivery_id, 0, DeliveryFlag.ALTERNATIVE, packet)
-            is_proof = packet.kind is PacketKind.PROOF and request.keys
+            is_proof = packet.kind in (PacketKind.PROOF, PacketKind.BUNDLE) and request.keys
             if is_proof and (sequence := self._replica.streams.get_own_sequence(request.keys[0])):
                 self._send_proof(
                     _Proof(reply, request.keys[0], sequence, is_state, now_s + _PROOF_LIFETIME_S), now_s

@@ -40,6 +40,7 @@ class NodeContext:
     uplink: UplinkPort | None = None  # gateway, coordinator, outsider
     flash: Flash | None = None  # gateway
     log_flash: Flash | None = None  # gateway
+    custody_flash: Flash | None = None  # handheld, gateway; with `is_custody_enabled`
     read_presigned_announces: Callable[[int, int], bytes] | None = None  # gateway
     endpoint: EndpointPorts | None = None  # handheld, coordinator, outsider
     is_call_sign_public: bool = False  # handheld, coordinator

@@ -303,6 +303,9 @@ class CoordinatorNode(BackboneEndpointNode):
         elif message.message_type != MessageType.DELIVERY or self._session.is_ready:
             # The sender repeats an earlier delivery, whose result and proof could not leave yet.
             self._transport.receive_message(message, now_s)
+            if message.message_type == MessageType.OBSERVATIONS and self.messenger.custody:
+                handhelds = parse_attachment_batch(message.content).list_recent_handhelds()
+                self.messenger.custody.record_mentions(handhelds, now_s)
             is_answer = (
                 message.message_type == MessageType.OBSERVATIONS and now_s < self._attachment_query_due_s
             )

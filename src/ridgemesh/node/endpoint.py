@@ -7,6 +7,7 @@ from ridgemesh.node.base import Node
 from ridgemesh.node.context import NodeContext
 
 if TYPE_CHECKING:
+    from ridgemesh.custody.ports import Custody
     from ridgemesh.incident.messenger import IncidentMessenger
     from ridgemesh.incident.shared_outbox import OutboxArbiter
     from ridgemesh.incident.streams.arbiter import ArbitratingReplica
@@ -24,6 +25,10 @@ class EndpointNode(Node):
 
     def take_events(self) -> "list[MessageEvent]":
         return self.messenger.take_events()
+
+    def find_custody(self, message_id: bytes) -> "Custody | None":
+        """Return who last took a copy of the pending message, if anyone."""
+        return self.messenger.custody.find_custody(message_id) if self.messenger.custody else None
 
 
 def create_messenger(

@@ -13,9 +13,11 @@ from ridgemesh.core.payloads import (
     create_outbound_packet,
     parse_payload,
 )
-from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
+from ridgemesh.core.radio_packet import CUSTODY_KINDS, UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.crypto.command_key import CommandKeyRecord
 from ridgemesh.crypto.roster import MEMBER_COUNT_MAX
+from ridgemesh.custody.handheld import HandheldCustody
+from ridgemesh.custody.ports import Custody
 from ridgemesh.messaging.model import COMMAND_RECIPIENT
 from ridgemesh.messaging.network import RADIO_PROFILE
 from ridgemesh.messaging.store.contacts import list_outsider_proof_times
@@ -40,6 +42,16 @@ class HandheldNode(RadioNode, EndpointNode):
         super().__init__(context, now_s)
         self.radio = self._create_radio(now_s)
         self.messenger = create_messenger(context, self.radio, RADIO_PROFILE, now_s)
+        self.custody = context.custody_flash and HandheldCustody(
+            self._short_address,
+            self._roster,
+            self.messenger.bundler,
+            self.radio,
+            context.custody_flash,
+            context.radio_parameters,
+            context.random,
+            now_s,
+        )
         estimate_age_s = self.messenger.context.clock.estimate_age_s
         ages_s = (estimate_age_s(*times_s) for times_s in list_outsider_proof_times(self.messenger.store))
         self.radio.restore_outsider_contact(now_s - min(ages_s, default=math.inf))
@@ -87,12 +99,14 @@ class HandheldNode(RadioNode, EndpointNode):
 
     def get_timer(self) -> float:
         radio_timer_s, messenger_timer_s = super().get_timer(), self.messenger.get_timer()
-        return radio_timer_s if radio_timer_s < messenger_timer_s else messenger_timer_s
+        return min(radio_timer_s, messenger_timer_s, self.custody.timer_s if self.custody else math.inf)
 
     def handle_timer(self, now_s: float) -> None:
         self.messenger.handle_timer(now_s)
         if self.messenger.is_emergency_awaiting_coordinator():  # The outbox polls it, so this timer repeats.
             self._radio_updates.handle_missing_coordinator(now_s)
+        if self.custody:
+            self.custody.handle_timer(now_s)
         super().handle_timer(now_s)
         # The first announce follows the first update, which saves the gateway's request for it.
         radio = self.radio
@@ -105,12 +119,19 @@ class HandheldNode(RadioNode, EndpointNode):
         ):
             self._send_announce(now_s)
 
+    def find_custody(self, message_id: bytes) -> Custody | None:
+        return self.custody.find_custody(message_id) if self.custody else None
+
     def get_status(self, now_s: float) -> dict[str, Any]:
-        return super().get_status(now_s) | {"messages": self.messenger.get_status(now_s)}
+        status = super().get_status(now_s) | {"messages": self.messenger.get_status(now_s)}
+        return status | {"custody": self.custody.get_status(now_s)} if self.custody else status
 
     def _receive_packet(self, packet: Packet, now_s: float) -> bool:
         if packet.kind in (PacketKind.MESSAGE, PacketKind.PROOF, PacketKind.GROUP):
             self._receive_member_packet(packet, now_s)
+        elif packet.kind in CUSTODY_KINDS:
+            if self.custody and not self.updater.membership.is_revoked:
+                self.custody.receive_packet(packet, now_s)
         elif packet.kind is PacketKind.HEALTH:
             self._answer_probe(packet.payload, now_s)
         elif packet.source == UPLINK_ADDRESS:

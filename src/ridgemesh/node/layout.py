@@ -31,6 +31,7 @@ class NodeLayout:
         self.database = self.state_directory / "messages.sqlite"
         self.flash = self.state_directory / "flash.bin"
         self.log_store = self.state_directory / "log.bin"
+        self.custody_store = self.state_directory / "bundles.bin"
 
     def check_provisioned(self) -> None:
         try:

@@ -32,7 +32,14 @@ def measure_status(node: Node, context: NodeContext, now_s: float) -> dict[str, 
     status = node.get_status(now_s)
     if context.role in ROUTER_ROLES:
         assert context.membership is not None
-        ports = context.modem, context.uplink, context.flash, context.log_flash, context.membership.store
+        ports = (
+            context.modem,
+            context.uplink,
+            context.flash,
+            context.log_flash,
+            context.custody_flash,
+            context.membership.store,
+        )
         visited_ids = {id(context.membership.roster), id(context.read_presigned_announces), *map(id, ports)}
         objects = _collect_objects([node], visited_ids)
         objects += _collect_objects(list(_iterate_static_data(set(map(type, objects)))), visited_ids)

@@ -227,6 +227,23 @@ class RadioNetwork:
             fragments, is_upward, now_s
         )
 
+    def send_to_handhelds(self, packet: Packet, channel: int | None, now_s: float) -> bool:
+        """Queue a `packet` for `NEARBY_ADDRESS`. `channel` is its target's `listening_channel`, if known."""
+        return self.send_packet(packet, now_s)
+
+    @property
+    def listening_channel(self) -> int:
+        return 0
+
+    def is_connected(self, now_s: float) -> bool:
+        """Return whether this handheld has a relay with an uplink, and has heard it lately."""
+        return self._router.has_uplink and not self._is_uplink_overdue(now_s)
+
+    def is_isolated(self, now_s: float) -> bool:
+        """Return whether this handheld has heard no relay lately."""
+        neighbors = self._router.neighbors
+        return all(neighbors.is_overdue(other, now_s) for other in neighbors)
+
     def restore_outsider_contact(self, contact_s: float) -> None:
         """Tell a handheld's router when it last wrote to an outsider before this start."""
         assert isinstance(self._router, HandheldRouter)
@@ -527,7 +544,7 @@ class RadioNetwork:
 
     def get_status(self, now_s: float) -> dict[str, Any]:
         return {
-            "has_uplink": self._router.has_uplink and not self._is_uplink_overdue(now_s),
+            "has_uplink": self.is_connected(now_s),
             "path": self._router.list_ancestors(),
             "neighbors": self.list_neighbors(now_s),
             "handheld_count": len(self.list_routes()),

@@ -4,9 +4,10 @@ import math
 from typing import Protocol
 
 from ridgemesh.core.errors import MalformedPacketError
-from ridgemesh.core.radio_packet import PacketKind
+from ridgemesh.core.radio_packet import CUSTODY_KINDS, PacketKind
 from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.context import RadioContext
+from ridgemesh.radio.fragments import get_whole_kind
 from ridgemesh.radio.link.builder import measure_starved_bytes, select_entries
 from ridgemesh.radio.link.layer import LinkLayer
 from ridgemesh.radio.routing.handheld import HandheldRouter
@@ -30,6 +31,11 @@ _RESERVED_BYTES = 4  # A next hop, and padding.
 _STARVED_ACK_COUNT = 4  # The newest. After minutes, the others' senders have repeated their frames.
 _CONFIRMATION_LIFETIME_S = 20.0  # By then another handheld has usually confirmed a later frame.
 _UPDATE_INTERVAL_MAX_S = 600.0  # Starved packets cannot delay a revocation for ever.
+
+
+def _is_for_peers(frame: Frame) -> bool:
+    """Return whether `frame` has only custody's packets between handhelds, which need no mesh time."""
+    return frame.is_for_nearby and all(get_whole_kind(hop.packet) in CUSTODY_KINDS for hop in frame.hops)
 
 
 class UpdateDistributor(Protocol):
@@ -142,10 +148,12 @@ class Transceiver:
             hops=list(map(link.queue.read_hop, entries)),
             is_retry=any(entry.attempt_count for entry in entries),
         )
+        if _is_for_peers(frame) and link.feedback.due_s < math.inf:  # A relay reads nothing of such a frame.
+            frame, entries = frame._replace(hops=(), is_retry=False), []
         data = self.seal_frame(frame, now_s)
         link.record_transmission(entries, get_frame_id(data), now_s)
         self.record_beacon(frame.beacon, now_s)
-        if self._updates and frame.is_for_nearby:
+        if self._updates and frame.is_for_nearby and not _is_for_peers(frame):
             self._updates.schedule_advertisement(now_s)
         return data, frame
 
@@ -194,7 +202,7 @@ class Transceiver:
         So is a frame whose id a queued packet has, because its acknowledgement would remove that packet too.
         """
         authenticator = self._authenticator
-        is_untimed = frame.beacon or (frame.is_for_nearby and not self._router.parent)
+        is_untimed = frame.beacon or _is_for_peers(frame) or (frame.is_for_nearby and not self._router.parent)
         while True:
             body = encode_frame(frame)
             data = (
@@ -236,6 +244,8 @@ class Transceiver:
             is_answer = self._updates and self._updates.receive_frame(frame, data, margin_db, now_s)
             return frame if is_answer else None
         context, beacon, solicitation = self._context, frame.beacon, frame.solicitation
+        if context.role is not Role.HANDHELD and _is_for_peers(frame):
+            return None
         role = context.roster.get_role(frame.sender)
         if role is None or not (solicitation or (role is Role.HANDHELD) == (frame.advertisement is None)):
             freshness = Freshness.INVALID

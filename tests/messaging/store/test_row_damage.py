@@ -55,7 +55,9 @@ def test_damage_elsewhere_leaves_a_pending_message_its_lifetime(tmp_path, networ
     sender.has_route, sender.clock_error_s = False, -10 * YEAR_S
     sender.reboot_host()
     sender.clock_error_s = 0  # The steady clock is now behind, as after a time without power.
-    first, message = (sender.send_message(recipient, text) for text in ("Leaving the hut", "Subject found"))
+    first, message = (
+        sender.send_message(recipient, text, expiry_s=3600) for text in ("Leaving the hut", "Subject found")
+    )
     match damage:
         case "clock page":
             reboot_from_file(sender, tmp_path, edit_root_page(sender, "clock", lambda _: bytes(PAGE_BYTES)))

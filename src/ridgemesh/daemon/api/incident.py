@@ -311,6 +311,7 @@ class IncidentApi:
             "message_id": delivery.message_id.hex(),
             "status": delivery.status,
             "pending_reason": self._mailbox.get_pending_reason(delivery.message_id, delivery.status),
+            "held_by": self._mailbox.format_holder(delivery.message_id, delivery.status),
             "proven_at_s": delivery.proven_at_s,
             "proven_by": None if delivery.proven_at_s is None else signer["call_sign"],
         }

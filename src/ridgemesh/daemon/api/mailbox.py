@@ -9,6 +9,7 @@ from typing import TYPE_CHECKING, Any
 from ridgemesh.core.errors import InputError, NotFoundError
 from ridgemesh.core.ports import ModemPort
 from ridgemesh.crypto.roster import Role, Roster
+from ridgemesh.custody.wire import CustodyStatus
 from ridgemesh.daemon.api.validation import parse_hexadecimal
 from ridgemesh.daemon.driver import NodeDriver
 from ridgemesh.daemon.incident_schema import PeerRecord
@@ -43,6 +44,12 @@ if TYPE_CHECKING:
     from ridgemesh.node.endpoint import EndpointNode
 
 _LOCATION_FIELD_NAMES = tuple(field.name for field in fields(Location))
+
+_CUSTODY_REASONS = {
+    CustodyStatus.FORWARDED: PendingReason.FORWARDED,
+    CustodyStatus.CARRIED: PendingReason.CARRIED,
+    CustodyStatus.WAITING: PendingReason.AT_GATEWAY,
+}
 
 
 def format_location(location: Location) -> dict[str, float]:
@@ -135,6 +142,7 @@ def create_outbox_record(
         "expires_at_s": message.expires_at_s,
         "status": message.status,
         "pending_reason": pending_reason,
+        "held_by": None,
         "proof": _format_proof(message, signer_call_sign or call_sign),
         "is_resent": is_resent,
         "is_shared": message.is_shared,
@@ -148,6 +156,7 @@ class Mailbox:
     ) -> None:
         self.store = node.messenger.store
         self.messenger = node.messenger
+        self._find_custody = node.find_custody
         self._driver = driver
         self._roster = roster
         self._modem = modem
@@ -229,7 +238,14 @@ class Mailbox:
         reason = self.messenger.get_pending_reason(message_id)
         if reason is None and status == MessageStatus.PENDING and self.messenger.context.incident_log:
             return PendingReason.STANDBY  # A peer's message is saved before the outbox loads it.
-        return PendingReason.NO_RADIO if reason and self._modem and not self._modem.is_connected else reason
+        if reason and self._modem and not self._modem.is_connected:
+            return PendingReason.NO_RADIO
+        custody = reason and self._find_custody(message_id)
+        return _CUSTODY_REASONS[custody.status] if custody else reason
+
+    def format_holder(self, message_id: bytes, status: str) -> str | None:
+        custody = self._find_custody(message_id) if status == MessageStatus.PENDING else None
+        return self._roster.get_call_sign(custody.holder) if custody and self._roster else None
 
     def format_peer(self, address: bytes) -> PeerRecord:
         return PeerRecord(address=address.hex(), call_sign=format_call_sign(address, self._roster))
@@ -252,6 +268,7 @@ class Mailbox:
             message, call_sign, pending_reason, is_resent, signer, self.format_author(message)
         )
         record["is_private"] = self._is_private(message)
+        record["held_by"] = self.format_holder(message.message_id, message.status)
         return record
 
     def has_private_conversation(self, peer: bytes) -> bool:

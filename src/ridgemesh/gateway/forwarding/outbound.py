@@ -14,7 +14,7 @@ from ridgemesh.backbone.packet import (
 )
 from ridgemesh.core import payloads
 from ridgemesh.core.errors import MalformedPacketError
-from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
+from ridgemesh.core.radio_packet import CUSTODY_KINDS, UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.core.sizes import ADDRESS_BYTES
 from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES, Member, Role
 from ridgemesh.crypto.token import restore_iv
@@ -157,6 +157,11 @@ class OutboundForwarder:
         handheld = roster.get_member(short_address)
         if handheld is None or handheld.role is not Role.HANDHELD:
             return True
+        if packet.kind in CUSTODY_KINDS:
+            with suppress(MentionRefusedError):
+                self._record_source(handheld, packet, now_s)
+            self._router.route_custody_packet(packet, now_s)
+            return True
         is_queued = None
         if packet.kind in MEMBER_KINDS and roster.get_role(packet.destination) is Role.HANDHELD:
             is_queued = self._router.return_to_radio(packet, self._is_online(), now_s)
@@ -228,6 +233,8 @@ class OutboundForwarder:
         previous_entry = self._whitelist.get_local(handheld.address)
         entry = self._attachments.record_observation(handheld, packet, now_s)
         self._paths.observe_packet(handheld, packet, previous_entry, entry, now_s)
+        if self._router.custody and packet.source == handheld.short_address:
+            self._router.custody.observe_radio_packet(packet, now_s)
         if previous_entry is None or not previous_entry.is_attached:
             self._router.dispatcher.repeat_packets([handheld.short_address], now_s)
         return entry

@@ -187,7 +187,7 @@ class Dispatcher:
             flags = flags & ~DeliveryFlag.SEARCH | DeliveryFlag.SEARCH * (len(recipients) > 1)
         elif destination == COMMAND_ADDRESS:
             recipients = channel.roster.list_short_addresses(Role.COORDINATOR)
-        elif channel.roster.get_role(destination) is Role.COORDINATOR:
+        elif channel.roster.get_role(destination) in (Role.COORDINATOR, Role.GATEWAY):
             recipients = [destination]
         elif not flags & DeliveryFlag.SEARCH and (gateway := self._state.get_serving_gateway(destination)):
             recipients = [gateway]

@@ -6,9 +6,9 @@ from enum import IntEnum, IntFlag
 from typing import NamedTuple
 
 from ridgemesh.core.errors import MalformedPacketError
-from ridgemesh.core.radio_packet import PAYLOAD_BYTES_MAX, Packet, PacketKind
+from ridgemesh.core.radio_packet import CUSTODY_KINDS, PAYLOAD_BYTES_MAX, Packet, PacketKind
 
-MEMBER_KINDS = (PacketKind.MESSAGE, PacketKind.PROOF)
+MEMBER_KINDS = (PacketKind.MESSAGE, PacketKind.PROOF, *CUSTODY_KINDS)
 RECENT_OBSERVATION_S = 60.0
 RETRY_DELAY_MAX_S = 255
 MESH_TIME_QUERY = struct.Struct(">d")  # the coordinator's monotonic time
@@ -90,6 +90,9 @@ class AttachmentBatch(NamedTuple):
             for observation in self.observations
             if self.has_come_online or observation.is_recent
         ]
+
+    def list_recent_handhelds(self) -> list[int]:
+        return [observation.handheld for observation in self.observations if observation.is_recent]
 
     def encode_messages(self) -> list[bytes]:
         records = [_OBSERVATION.pack(*observation) for observation in self.observations] or [b""]

@@ -1,13 +1,17 @@
 """Takes a packet for a handheld to the radio of the gateway that serves it."""
 
+from collections.abc import Collection
+from itertools import chain
 from random import Random
 
 from ridgemesh.backbone.member_channel import MessageType
 from ridgemesh.core.arena import Arena
-from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
+from ridgemesh.core.ports import Flash
+from ridgemesh.core.radio_packet import CUSTODY_KINDS, UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.crypto.bls import BLS_SIGNATURE_BYTES
 from ridgemesh.crypto.proof import parse_signed_share
 from ridgemesh.crypto.roster import Role
+from ridgemesh.custody.gateway import GatewayCustody
 from ridgemesh.gateway.forwarding.aggregation import ProofAggregator
 from ridgemesh.gateway.forwarding.backlog import RadioBacklog
 from ridgemesh.gateway.log_store.server import LogServer
@@ -30,11 +34,12 @@ from ridgemesh.radio.wire.proofs import parse_aggregate_proof
 ACCEPTED_ID_COUNT = 16  # The copies of a delivery arrive within 2 s, in which the radio sends 4 packets.
 
 _HOP_COUNT_MAX = 4
+_BACKBONE_ROLES = Role.GATEWAY, Role.COORDINATOR
 _BULK_RETRY_DELAY_S = 30  # A busy radio sends one bulk packet in this time.
 
 
 class DeliveryRouter:
-    """It is also the `DeliveryState` of its `dispatcher`."""
+    """It is also the `DeliveryState` of its `dispatcher`, and the `GatewayPort` of its `custody`."""
 
     STATE_BYTES = 4 * ACCEPTED_ID_COUNT
 
@@ -49,11 +54,19 @@ class DeliveryRouter:
         aggregator: ProofAggregator,
         random: Random,
         log: LogServer | None,
+        custody_flash: Flash | None = None,
+        now_s: float = 0.0,
     ) -> None:
+        self.custody = (
+            GatewayCustody(channel.own_short_address, channel.roster, custody_flash, self, now_s)
+            if custody_flash
+            else None
+        )
         self.dispatcher = Dispatcher(
             channel, self, random, self._transmit_if_attached, log.owners if log else None
         )
         self._log = log
+        self._random = random
         self._channel = channel
         self._attachments = attachments
         self._backlog = backlog
@@ -94,6 +107,29 @@ class DeliveryRouter:
             return Verdict.RADIO_UNAVAILABLE
         return Verdict.ADMITTED
 
+    def send_custody_packet(self, packet: Packet, now_s: float) -> None:
+        if not self._transmit_if_attached(packet, now_s):
+            self.dispatcher.send_packet(packet, now_s)
+
+    def announce_custody_packet(self, packet: Packet, roles: Collection[Role], now_s: float) -> None:
+        channel = self._channel
+        for member in chain.from_iterable(map(channel.roster.list_short_addresses, roles)):
+            copy = packet._replace(destination=member)
+            delivery = Delivery(channel.own_short_address, self._random.getrandbits(32), 0, 0, copy)
+            channel.send_message(member, MessageType.DELIVERY, delivery.encode(), now_s)
+
+    def route_custody_packet(self, packet: Packet, now_s: float) -> None:
+        """Take a handheld's `packet` from the radio. Only a receipt may be for another node."""
+        own_address, role = self._channel.own_short_address, self._channel.roster.get_role(packet.destination)
+        if (
+            packet.kind is PacketKind.CUSTODY
+            and packet.destination != own_address
+            and role in _BACKBONE_ROLES
+        ):
+            self.dispatcher.send_packet(packet, now_s)
+        elif self.custody:
+            self.custody.receive_packet(packet, now_s)
+
     def return_to_radio(self, packet: Packet, is_online: bool, now_s: float) -> bool | None:
         """Return whether the radio took its own upward `packet`, or None if that needs the backbone."""
         radio, entry = self._attachments.radio, self._attachments.get_entry(packet.destination)
@@ -112,6 +148,8 @@ class DeliveryRouter:
             return Verdict.UNAUTHENTICATED
         if parse_aggregate_proof(packet):  # The handhelds in its payload would bypass the whitelist.
             return Verdict.MALFORMED
+        if packet.kind in CUSTODY_KINDS and packet.destination == self._channel.own_short_address:
+            return self._accept_custody_delivery(delivery, now_s)
         entry = self._attachments.get_entry(packet.destination)
         if entry is not None and not entry.is_attached and delivery.hop_count >= _HOP_COUNT_MAX:
             # The pointers form a cycle: each gateway in it has conceded the handheld to the next.
@@ -136,6 +174,20 @@ class DeliveryRouter:
         else:
             self._channel.send_message(delivery.origin, MessageType.DELIVERY_RESULT, content, now_s)
 
+    def _accept_custody_delivery(self, delivery: Delivery, now_s: float) -> Verdict:
+        """A handheld's bundle is stored only by the gateway whose radio it came from."""
+        packet = delivery.packet
+        if packet.source != delivery.origin and packet.kind is PacketKind.BUNDLE:
+            return Verdict.UNAUTHENTICATED
+        is_stored = self._store_record(delivery)
+        if self.custody and is_stored:
+            self.custody.receive_packet(packet, now_s)
+        self.send_result(delivery, Result.ACCEPTED if is_stored else Result.UNSTORED, now_s)
+        return Verdict.ADMITTED
+
+    def _store_record(self, delivery: Delivery) -> bool:
+        return not delivery.record or bool(self._log and self._log.store.store_part(delivery.record))
+
     def _accept_delivery(self, delivery: Delivery, entry: LocalEntry | None, now_s: float) -> Verdict:
         packet, accepted_ids = delivery.packet, self._accepted_ids
         self.dispatcher.record_serving_gateway(packet.source, delivery.origin)
@@ -146,11 +198,7 @@ class DeliveryRouter:
         is_new = delivery.delivery_id not in accepted_ids
         is_from_coordinator = self._channel.roster.get_role(delivery.origin) is Role.COORDINATOR
         is_deferred = is_new and self._backlog.must_defer(packet, is_from_coordinator)
-        if (
-            delivery.record
-            and not is_deferred
-            and not (self._log and self._log.store.store_part(delivery.record))
-        ):
+        if not (is_deferred or self._store_record(delivery)):
             self.send_result(delivery, Result.UNSTORED, now_s)
             return Verdict.ADMITTED
         if is_new:
@@ -176,6 +224,6 @@ class DeliveryRouter:
         return bool(entry and entry.is_attached and self._transmit_packet(packet, entry, now_s))
 
     def _transmit_packet(self, packet: Packet, entry: LocalEntry | None, now_s: float) -> bool:
-        if entry and packet.kind == PacketKind.MESSAGE:
+        if entry and packet.kind in (PacketKind.MESSAGE, PacketKind.BUNDLE):
             self._attachments.record_transmitted_message(packet.destination, entry, now_s)
         return self._attachments.radio.send_packet(packet, now_s)

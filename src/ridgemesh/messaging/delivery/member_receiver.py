@@ -97,12 +97,33 @@ class MemberReceiver:
 
     def receive_envelope(self, packet: Packet, now_s: float) -> ReceiveResult:
         """Handle a MESSAGE packet. May raise `MalformedPacketError` or `StorageError`."""
-        sender = self._context.get_member(packet.source)
-        if sender is None or sender.role not in MEMBER_ENDPOINT_ROLES:
-            raise MalformedPacketError(f"source {packet.source} is not a handheld or coordinator")
+        sender = self._get_sender(packet)
         if reception := self._decrypt_packet(packet, sender):
             return ReceiveResult(sender, reception.record, self._receive_record(reception, now_s))
         return ReceiveResult(sender, None, self._create_rejection(sender, now_s))
+
+    def save_whole_envelope(self, packet: Packet, now_s: float) -> bytes:
+        """Save the message of a bundle, and return its id. Raises as `receive_envelope` does."""
+        reception = self._decrypt_packet(packet, self._get_sender(packet))
+        if not (
+            reception and isinstance(reception.record, MessageRecord) and reception.label is Label.DELAYED
+        ):
+            raise MalformedPacketError(f"bundle from source {packet.source} has no authentic, whole message")
+        message_id, _ = self._save_message(reception, reception.record, b"", now_s)
+        if reception.order_keys:
+            self._confirm_order(reception, message_id, now_s)
+        self._request_replica(reception, message_id)
+        return message_id
+
+    def _get_sender(self, packet: Packet) -> Member:
+        sender = self._context.get_member(packet.source)
+        if sender is None or sender.role not in MEMBER_ENDPOINT_ROLES:
+            raise MalformedPacketError(f"source {packet.source} is not a handheld or coordinator")
+        return sender
+
+    def _request_replica(self, reception: _Reception, message_id: bytes) -> None:
+        if reception.packet.destination == COMMAND_ADDRESS and self._context.incident_log:
+            self._context.incident_log.request_replica(message_id)
 
     def _generate_receive_keys(
         self, sender: Member, is_to_command: bool
@@ -271,8 +292,7 @@ class MemberReceiver:
         self, reception: _Reception, message_id: bytes, allows_bls: bool, variant: int, is_emergency: bool
     ) -> Packet:
         sender, key, label = reception.sender, reception.id_key, reception.label
-        if reception.packet.destination == COMMAND_ADDRESS and self._context.incident_log:
-            self._context.incident_log.request_replica(message_id)
+        self._request_replica(reception, message_id)
         # A share reveals its id prefix, which would confirm a guess at the content if it were unsalted.
         if allows_bls and label is not Label.UNSALTED:
             proof = self._proof_signer.create_shortest_proof(sender, message_id, variant)

@@ -193,6 +193,15 @@ class MemberSender:
             Packet(PacketKind.MESSAGE, source, destination, data, message.is_emergency) for data in envelopes
         ]
 
+    def create_whole_envelope(self, transfer: MemberTransfer) -> bytes:
+        """Return the envelope for a bundle. It states its order keys, so that its only answer is a proof."""
+        is_position = is_position_report(transfer.message)
+        order_keys = self._get_order_keys(transfer, Label.DELAYED) or (
+            None if is_position else UNCHANGED_KEYS
+        )
+        key, header = self._get_attempt_key(transfer, order_keys)
+        return key.encrypt_envelope(header + transfer.planner.plaintext, Label.DELAYED)
+
     def create_repetition(self, recipient: bytes, record: MessageRecord) -> list[Packet]:
         """Return a routine packet with `record`, which `recipient` saves but does not prove, or none."""
         destination = self.find_destination(recipient)

@@ -195,7 +195,8 @@ class Forwarder:
     def _repeat_nearby_packets(self, router: RelayRouter, frame: Frame, now_s: float) -> None:
         """Without an uplink, the handhelds of the cell are the only ones who can help."""
         for hop in frame.hops if frame.advertisement is None and not router.has_uplink else ():
-            self.send_packets([hop.packet._replace(source=UPLINK_ADDRESS)], False, now_s)
+            if is_broadcast_part(hop.packet):
+                self.send_packets([hop.packet._replace(source=UPLINK_ADDRESS)], False, now_s)
 
     def _receive_as_handheld(self, router: HandheldRouter, frame: Frame, now_s: float) -> None:
         link, own_address = self._link, self._context.own_address

@@ -20,6 +20,7 @@ from ridgemesh.radio.wire.frame import extract_packets, parse_frame
 from ridgemesh.radio.wire.routing_items import parse_relay_report
 from ridgemesh.testbed.checker.aggregates import ShareIndex
 from ridgemesh.testbed.checker.context import CheckContext
+from ridgemesh.testbed.checker.custody import CustodyChecker
 from ridgemesh.testbed.checker.decoding import (
     FragmentCollector,
     MentionDecoder,
@@ -59,6 +60,7 @@ class BoundaryChecker:
         self._replies = ReplyChecker(context)
         self._mentions = MentionDecoder(context.district.authority.public_key)
         self._shares = ShareIndex()
+        self._custody = CustodyChecker(context)
         self._reply_addresses: ReplyAddresses = defaultdict(set)
         self._gateways = {
             name: _GatewayObserver(context, name, self._reply_addresses)
@@ -93,6 +95,7 @@ class BoundaryChecker:
 
     def record_uplink_packet(self, name: str, packet: BackbonePacket, is_outbound: bool) -> None:
         decoded = self._channel.decode_packet(packet)
+        self._custody.record_uplink_packet(name, decoded.member_packet, is_outbound)
         origin = self._gateways[name] if is_outbound else self._gateways_by_address.get(decoded.origin)
         # A frame that a gateway has overheard and passes on is no hand-over of a reply that it has queued.
         recent_frames = origin.recent_frames if origin and decoded.is_radio_message else ()
@@ -178,6 +181,7 @@ class BoundaryChecker:
             gateway.leaks.mentioned_short_addresses.update(list_local_addresses(item))
             received_payloads.add(item.payload)
             if packet := gateway.received_fragments.add_packet(item):
+                self._custody.record_radio_packet(name, packet)
                 # A gateway that relays an aggregate proof can resend it with the shares in another order.
                 received_payloads.update(
                     part.payload for part in [packet, *self._shares.split_packet(packet)]
@@ -205,5 +209,6 @@ class BoundaryChecker:
             for packet, content in self._list_contents(item, gateway.transmitted_fragments):
                 self._replies.record_transmitted_content(content)
                 self._frame_contents.setdefault(frame, set()).add((packet.destination, content))
-                if received_payloads.isdisjoint((item.payload, packet.payload)):
-                    gateway.leaks.check_packet(packet, self._load_targets)
+                is_stored = self._custody.check_transmission(name, packet)
+                if is_stored or received_payloads.isdisjoint((item.payload, packet.payload)):
+                    gateway.leaks.check_packet(packet, self._load_targets, is_stored)

@@ -9,7 +9,7 @@ from ridgemesh.backbone.packet import (
     compute_link_id,
 )
 from ridgemesh.core import payloads
-from ridgemesh.core.radio_packet import Packet, PacketKind
+from ridgemesh.core.radio_packet import CUSTODY_KINDS, Packet, PacketKind
 from ridgemesh.core.sizes import ADDRESS_BYTES
 from ridgemesh.crypto.token import restore_iv
 from ridgemesh.radio.fragments import fragment_packet, split_fragment
@@ -23,6 +23,7 @@ _OPAQUE_KINDS = (
     PacketKind.MESSAGE,
     PacketKind.PROOF,
     PacketKind.CERTIFICATE,
+    *CUSTODY_KINDS,
 )
 
 

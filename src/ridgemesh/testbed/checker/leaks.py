@@ -5,7 +5,7 @@ from contextlib import suppress
 
 from ridgemesh.core import payloads
 from ridgemesh.core.errors import MalformedPacketError
-from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
+from ridgemesh.core.radio_packet import CUSTODY_KINDS, UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.crypto.certificate import verify_certificate
 from ridgemesh.crypto.identity import compute_address
 from ridgemesh.crypto.roster import Role
@@ -21,7 +21,14 @@ from ridgemesh.testbed.checker.member_channel import ChannelPacket
 # move before the reply arrives.
 ReplyAddresses = defaultdict[tuple[int, bytes], set[bytes]]
 
-_MEMBER_KINDS = (PacketKind.MESSAGE, PacketKind.PROOF, PacketKind.GROUP, PacketKind.HEALTH, PacketKind.PLAN)
+_MEMBER_KINDS = (
+    PacketKind.MESSAGE,
+    PacketKind.PROOF,
+    PacketKind.GROUP,
+    PacketKind.HEALTH,
+    PacketKind.PLAN,
+    *CUSTODY_KINDS,
+)
 
 
 class LeakChecker:
@@ -47,8 +54,13 @@ class LeakChecker:
             if marker in frame and self._get_short_address(target) not in self.mentioned_short_addresses:
                 self._record_violation(f"transmitted backbone load addressed to {target or 'a stranger'}")
 
-    def check_packet(self, packet: Packet, load_targets: dict[bytes, str | None]) -> None:
-        """Judge a transmitted `packet` that the gateway did not receive by radio."""
+    def check_packet(
+        self, packet: Packet, load_targets: dict[bytes, str | None], is_stored: bool = False
+    ) -> None:
+        """Judge a transmitted `packet` that the gateway did not receive by radio.
+
+        `CustodyChecker` traces the content of one that `is_stored`.
+        """
         if packet.kind is PacketKind.CERTIFICATE:
             self._check_certificate_packet(packet)
             return
@@ -67,13 +79,17 @@ class LeakChecker:
         content = extract_content(packet)
         if packet.destination not in self.mentioned_short_addresses:
             self._record_violation(f"{description}, which its radio side never mentioned")
-        elif not any(
-            marker in content and self._get_short_address(target) == packet.destination
-            for marker, target in load_targets.items()
-        ) and not any(
-            content in body
-            for address in self._list_permitted_destinations(packet, payload)
-            for body in reversed(self._bodies[address])
+        elif (
+            not is_stored
+            and not any(
+                marker in content and self._get_short_address(target) == packet.destination
+                for marker, target in load_targets.items()
+            )
+            and not any(
+                content in body
+                for address in self._list_permitted_destinations(packet, payload)
+                for body in reversed(self._bodies[address])
+            )
         ):
             self._record_violation(
                 f"{description} that matches no backbone packet for a mentioned destination"

@@ -13,8 +13,8 @@ class SimulatedFlash:
     def __init__(self, data: bytes | None = None, size_bytes: int = FLASH_SIZE_BYTES) -> None:
         self.size_bytes = len(data) if data else size_bytes
         # The pages of a mapping take memory only once they are written.
-        is_large = not data and size_bytes > FLASH_SIZE_BYTES
-        self.data = mmap(-1, size_bytes, access=ACCESS_COPY) if is_large else bytearray(data or size_bytes)
+        is_sparse = not data and size_bytes != FLASH_SIZE_BYTES
+        self.data = mmap(-1, size_bytes, access=ACCESS_COPY) if is_sparse else bytearray(data or size_bytes)
         self.is_failing = False
         self.written_bytes = 0
         self._unsynced_writes: list[tuple[int, bytes, bytes]] = []  # offset, old bytes, new bytes

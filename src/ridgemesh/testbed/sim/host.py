@@ -12,6 +12,7 @@ from ridgemesh.messaging.store.database import open_database
 from ridgemesh.node.base import Node
 from ridgemesh.node.config import ENDPOINT_ROLES, UPLINK_ROLES
 from ridgemesh.node.context import EndpointPorts, NodeContext
+from ridgemesh.node.custody import get_custody_bytes
 from ridgemesh.node.memory import measure_status
 from ridgemesh.testbed.runner import ScenarioRunner
 from ridgemesh.testbed.scenario.district import ScenarioDistrict, create_random
@@ -61,6 +62,7 @@ class SimulatedHost:
         self.backbones = [runner.backbone]  # By hub index.
         self.flash = SimulatedFlash() if self.role is Role.GATEWAY else None
         self.log_flash: SimulatedFlash | None = None  # A gateway gets one when it first needs it.
+        self.custody_flash: SimulatedFlash | None = None
         # A node changes this in place, at the point where the daemon would have stored the change.
         self.membership = district.get_membership(name)
         self.database = _create_database() if self.role in ENDPOINT_ROLES else None
@@ -102,6 +104,8 @@ class SimulatedHost:
             modem.power_on(self)
         if self.flash and not self.log_flash:
             self.log_flash = SimulatedFlash(size_bytes=DEFAULT_STORE_BYTES)
+        if not self.custody_flash and (size_bytes := get_custody_bytes(self.role)):
+            self.custody_flash = SimulatedFlash(size_bytes=size_bytes)
         context = self._context = NodeContext(
             role=self.role,
             identity=self._district.identities[self.name],
@@ -113,6 +117,7 @@ class SimulatedHost:
             uplink=self if self.role in UPLINK_ROLES else None,
             flash=self.flash,
             log_flash=self.log_flash,
+            custody_flash=self.custody_flash,
             endpoint=EndpointPorts(self.database, self.get_utc_s) if self.database else None,
         )
         self.node = create_node(context, self.now_s)
@@ -122,7 +127,7 @@ class SimulatedHost:
         self.node = self._connection = self._paused_inputs = None
         self._is_connected = False
         self._timer_s = math.inf
-        for flash in filter(None, (self.flash, self.log_flash)):
+        for flash in filter(None, (self.flash, self.log_flash, self.custody_flash)):
             flash.lose_power(self._random)
         if self.database:
             self.database.rollback()

@@ -106,6 +106,7 @@ class Simulator:
     def replace_disk(self, name: str, disk: Disk, snapshot_id: int) -> None:
         self.hosts[name].membership = self.district.get_membership(name)
         self.hosts[name].log_flash = None  # A stale disk loses its store too, which is the harder case.
+        self.hosts[name].custody_flash = None
         if self.hosts[name].flash:
             self.hosts[name].flash = SimulatedFlash(
                 self._snapshots[name, snapshot_id] if disk == "stale" else None

@@ -56,7 +56,9 @@ export function describeOwnAlert({ acknowledgements, deliveries }, { status, com
   const isCommandMissing = deliveries.some(
     (delivery) => delivery.address === command?.address && !delivery.proven_at_s,
   );
-  const note = isCommandMissing ? " It has not reached command yet." : "";
+  const carrier = deliveries.find((delivery) => delivery.pending_reason === "carried")?.held_by;
+  const carrierNote = carrier ? ` It is carried by ${carrier}.` : "";
+  const note = isCommandMissing ? ` It has not reached command yet.${carrierNote}` : "";
   if (acknowledgements.length) {
     const text = `Your SOS was acknowledged by ${acknowledgements.map(formatName).join(", ")}.`;
     return [isCommandMissing ? "warning" : "success", text + note];
@@ -65,6 +67,6 @@ export function describeOwnAlert({ acknowledgements, deliveries }, { status, com
   if (signers.length)
     return ["warning", `Your SOS reached ${signers.join(", ")}. Nobody has acknowledged it yet.${note}`];
   if (deliveries.some(({ status }) => status === "pending"))
-    return ["warning", "Sending your SOS. It has reached nobody yet."];
+    return ["warning", `Sending your SOS. It has reached nobody yet.${carrierNote}`];
   return ["danger", "Your SOS failed. Send it again."];
 }

@@ -19,13 +19,23 @@ const PENDING_REASONS = {
   storage_failed: "This node cannot write to its disk",
 };
 
+const CUSTODY_TEXTS = {
+  forwarded: (name) => `Passed on by ${name}; waiting for confirmation`,
+  carried: (name) => `Carried by ${name}; it has not arrived yet`,
+  at_gateway: () => "Waiting at a gateway until the recipient is heard",
+};
+
+function describePending({ pending_reason: reason, held_by: holder }) {
+  return CUSTODY_TEXTS[reason]?.(holder) ?? PENDING_REASONS[reason] ?? reason;
+}
+
 /** `delivery` is an outbox message, or an entry of a notice's `deliveries`. */
 function describeDelivery(delivery) {
   const provenAtS = delivery.proven_at_s ?? delivery.proof?.proven_at_s;
   const signer = delivery.proven_by ?? delivery.proof?.call_sign;
   switch (delivery.status) {
     case "pending":
-      return ["warning", "Pending", PENDING_REASONS[delivery.pending_reason] ?? delivery.pending_reason];
+      return ["warning", "Pending", describePending(delivery)];
     case "delivered":
       return ["success", "Delivered", signer && signer !== delivery.call_sign && `to ${signer}`];
     case "received":

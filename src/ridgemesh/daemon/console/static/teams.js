@@ -31,6 +31,12 @@ function describeContact({ heard_at_s: heardAtS }) {
   return heardAtS ? ["Last heard ", createAge(heardAtS)] : ["Never heard"];
 }
 
+function createReachChip({ call_sign: callSign, reach }, hasName) {
+  if (!reach) return null;
+  const text = reach.isInRange ? `Reached only through ${reach.through}` : `Out of range; met by ${reach.through}`;
+  return createChip("warning", hasName ? `${callSign}: ${text}` : text);
+}
+
 function createMemberRow(member) {
   const assignmentChip = ASSIGNMENT_CHIPS[member.assignment_status];
   return createElement(
@@ -47,6 +53,7 @@ function createMemberRow(member) {
       createElement("small", {}, ...describeContact(member)),
       member.has_sos && createChip("danger", "SOS"),
       member.state === "overdue" && createChip("warning", "Silent"),
+      createReachChip(member, false),
       assignmentChip && createChip(...assignmentChip),
       ...member.concurrent_teams.map((name) => createChip("danger", `Also ordered to ${name || "its usual team"}`)),
     ),
@@ -76,6 +83,7 @@ function createSummary(team) {
       team.state === "active" &&
         team.overdue_member_count &&
         createChip("warning", `${team.overdue_member_count} silent`),
+      ...team.members.map((member) => createReachChip(member, true)),
       hasConflict && createChip("danger", "Conflicting orders: save the team to settle them"),
       untoldCount && createChip("warning", `${untoldCount} not told yet`),
     ),
@@ -119,7 +127,14 @@ function createTeamList(state) {
 
   function refreshView() {
     const membersByTeam = new Map();
-    for (const member of state.members.filter(({ role }) => role === "handheld")) {
+    const reaches = new Map(
+      (state.status.messages.reached_through_handhelds ?? []).map((record) => [
+        record.call_sign,
+        { through: record.through, isInRange: record.is_in_range },
+      ]),
+    );
+    for (const handheld of state.members.filter(({ role }) => role === "handheld")) {
+      const member = { ...handheld, reach: reaches.get(handheld.call_sign) };
       const name = member.team || member.call_sign;
       membersByTeam.set(name, [...(membersByTeam.get(name) ?? []), member]);
     }

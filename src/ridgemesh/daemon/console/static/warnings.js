@@ -14,12 +14,17 @@ const getOutageOccurrence = (daemon) => `alone:${daemon.process_id}`;
 const getStorage = (occurrence) => (occurrence?.startsWith("alone:") ? sessionStorage : localStorage);
 
 /** A warning with an `occurrence` can be dismissed until that value changes. */
-function listWarnings({ membership, messages, radio, uplink, daemon, incident_log: log }) {
+function listWarnings({ custody, membership, messages, radio, uplink, daemon, incident_log: log }) {
   const logState = daemon.is_hub_connected && log?.state; // Otherwise the header says "No hub".
   return [
     membership?.is_revoked && {
       text: "This device was revoked. Nobody receives its messages or its SOS. Ask for a new device.",
     },
+    ...(custody?.unconfirmed_emergencies ?? []).map((name) => ({
+      text:
+        `You carry an emergency message from ${name}. Command has not received it yet. ` +
+        (radio.has_uplink || custody.through ? "It is being sent." : "Move toward coverage, or report it by voice."),
+    })),
     createNetworkWarning(),
     ...messages.warnings.map((text) => ({ text })),
     ...(membership?.alerts ?? []).map(({ text }) => ({ text })),

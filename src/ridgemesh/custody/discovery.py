@@ -1,0 +1,247 @@
+"""When a handheld looks for neighbors, answers their probes, and tells its upstream whom it reaches."""
+
+import math
+from collections import OrderedDict
+from collections.abc import Iterable
+from random import Random
+from typing import NamedTuple
+
+from ridgemesh.core.bounded import insert_bounded
+from ridgemesh.core.ports import RadioParameters
+from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
+from ridgemesh.custody.neighbors import HANDHELD_HOP_COUNT_MAX, NeighborLinks, PeerNeighbor
+from ridgemesh.custody.ports import NeighborRadio
+from ridgemesh.custody.reach import REACH_LIFETIME_S, REGISTRATION_INTERVAL_S
+from ridgemesh.custody.wire import (
+    NO_ROUTE,
+    REACH_COUNT_MAX,
+    PeerFlag,
+    PeerPacket,
+    PeerType,
+    Reach,
+    encode_reaches,
+)
+
+PROBE_AIRTIME_SHARE = 0.05  # Of the channel, for the probes of all handhelds in range together.
+
+_PROBE_BYTES = 20
+_BOOT_DELAY_S, _ISOLATION_DELAY_S = 60.0, 15.0  # A relay usually appears within these times.
+_PROBE_INTERVAL_MIN_S, _PROBE_INTERVAL_GROWTH = 12.0, 1.5
+_EMERGENCY_PROBE_INTERVAL_S, _BUNDLE_PROBE_INTERVAL_S, _IDLE_PROBE_INTERVAL_S = 30.0, 90.0, 240.0
+_FIRST_IDLE_PROBE_S = 30.0
+# By the hop count of the handheld that offers. The better route answers first, and silences the others.
+_OFFER_DELAY_RANGES_S = (0.3, 4.0), (3.0, 7.0), (4.0, 12.0), (4.0, 12.0)
+_TARGETED_OFFER_DELAY_RANGE_S = 0.0, 1.0
+_UPSTREAM_COUNT = 2  # It registers with this many, so that a modified one cannot hide it.
+_NEW_REPORT_DELAY_S, _RENEWAL_DELAY_S = 3.0, 90.0
+_DEPENDENT_COUNT_MAX = 128
+
+
+class _Dependent(NamedTuple):
+    next_hop: int
+    hop_count: int
+    heard_s: float
+
+
+class Demand(NamedTuple):
+    """What a handheld's bundles need of discovery."""
+
+    has_bundles: bool = False  # For the network.
+    has_emergency: bool = False
+    needs_carriers: bool = False
+    newcomer: int = 0  # A handheld that could take one more copy.
+
+
+class Discovery:
+    def __init__(
+        self,
+        address: int,
+        radio: NeighborRadio,
+        links: NeighborLinks,
+        parameters: RadioParameters,
+        random: Random,
+        now_s: float,
+    ) -> None:
+        self.is_connected = False
+        self.isolation_start_s = now_s + _BOOT_DELAY_S  # Infinite while a relay is in range.
+        self.timer_s = math.inf
+        self._address = address
+        self._radio = radio
+        self._links = links
+        self._random = random
+        duty_share = min(parameters.duty_cycle_percent / 10, 1)
+        self._probe_spacing_s = parameters.get_airtime_s(_PROBE_BYTES) / (PROBE_AIRTIME_SHARE * duty_share)
+        self._dependents: OrderedDict[int, _Dependent] = OrderedDict()
+        self._unreported: set[int] = set()
+        self._report_due_s = math.inf
+        self._probed_s, self._probe_count, self._probe_jitter = -math.inf, 0, 0.0
+        self._probe_request_s = math.inf
+        self._is_probe_urgent = False
+        self._probed_newcomers: OrderedDict[int, float] = OrderedDict()
+
+    def update_state(self, now_s: float) -> bool:
+        """Read the radio's state, and return whether it has changed."""
+        previous = self.is_connected, self.isolation_start_s, self._links.hop_count
+        self.is_connected = self._radio.is_connected(now_s)
+        if self.is_connected or not self._radio.is_isolated(now_s):
+            self.isolation_start_s = math.inf
+        else:
+            self.isolation_start_s = min(self.isolation_start_s, now_s + _ISOLATION_DELAY_S)
+        upstreams = [] if self.is_connected else self._links.list_upstreams(now_s)
+        hop_count = 0 if self.is_connected else upstreams[0].hop_count + 1 if upstreams else NO_ROUTE
+        if hop_count != self._links.hop_count:
+            self._links.hop_count, self._probe_count = hop_count, 0
+            if hop_count < HANDHELD_HOP_COUNT_MAX:
+                self._schedule_report(self._dependents, _NEW_REPORT_DELAY_S, now_s)
+        return previous != (self.is_connected, self.isolation_start_s, hop_count)
+
+    def find_next_hop(self, member: int, now_s: float) -> PeerNeighbor | None:
+        """Return the neighbor through which `member`, which is not in range, has registered or written."""
+        dependent = self._dependents.get(member)
+        is_current = dependent and now_s < dependent.heard_s + REACH_LIFETIME_S
+        return self._links.get_neighbor(dependent.next_hop, now_s) if dependent and is_current else None
+
+    def list_dependents(self, now_s: float) -> list[Reach]:
+        return [
+            Reach(member, self._address, dependent.hop_count)
+            for member, dependent in self._dependents.items()
+            if now_s < dependent.heard_s + REACH_LIFETIME_S
+        ]
+
+    def record_dependents(
+        self, next_hop: int, reaches: Iterable[Reach], is_renewal: bool, now_s: float
+    ) -> None:
+        """Note that `next_hop` reaches these members. With `is_renewal`, report the known ones too."""
+        for member, _, hop_count in reaches:
+            previous = self._dependents.get(member)
+            dependent = _Dependent(next_hop, min(hop_count + 1, NO_ROUTE), now_s)
+            is_known = previous is not None and now_s < previous.heard_s + 1.5 * REGISTRATION_INTERVAL_S
+            if member == self._address or (is_known and not is_renewal):
+                continue
+            self._dependents.pop(member, None)
+            insert_bounded(self._dependents, member, dependent, _DEPENDENT_COUNT_MAX)
+            is_unchanged = is_known and previous is not None and previous.hop_count == dependent.hop_count
+            self._schedule_report([member], _RENEWAL_DELAY_S if is_unchanged else _NEW_REPORT_DELAY_S, now_s)
+
+    def record_carried_sources(self, sources: Iterable[int], now_s: float) -> None:
+        """Report the members whose bundles this handheld has carried to a route. It may return to them."""
+        for source in sources:
+            dependent = self._dependents.get(source)
+            if dependent is None or now_s > dependent.heard_s + REGISTRATION_INTERVAL_S:
+                self._dependents.pop(source, None)
+                insert_bounded(self._dependents, source, _Dependent(0, NO_ROUTE, now_s), _DEPENDENT_COUNT_MAX)
+                self._schedule_report([source], _NEW_REPORT_DELAY_S, now_s)
+
+    def request_probe(self, now_s: float, is_urgent: bool = False) -> None:
+        """Probe soon: a handheld with a route has been overheard, or the present upstream brings no proof."""
+        self._probe_request_s = min(self._probe_request_s, now_s + self._random.uniform(1, 6))
+        self._is_probe_urgent |= is_urgent
+
+    def answer_probe(self, prober: int, probe: PeerPacket, has_bundles: bool, now_s: float) -> None:
+        """`has_bundles` tells whether this handheld holds any for `prober`."""
+        links = self._links
+        neighbor = links.get_neighbor(prober, now_s)
+        if neighbor and neighbor.hop_count < probe.hop_count and links.hop_count:
+            links.remove_neighbor(prober)  # It has lost the route that it offered.
+            self.update_state(now_s)
+        is_recent = neighbor is not None and now_s < neighbor.heard_s + REGISTRATION_INTERVAL_S
+        is_carrier_needed = probe.flags & PeerFlag.HAS_BUNDLES and (
+            probe.flags & PeerFlag.IS_URGENT or not is_recent
+        )
+        if probe.target or has_bundles or is_carrier_needed or links.hop_count < HANDHELD_HOP_COUNT_MAX:
+            delays_s = (
+                _TARGETED_OFFER_DELAY_RANGE_S if probe.target else _OFFER_DELAY_RANGES_S[links.hop_count]
+            )
+            links.schedule_offer(prober, probe, PeerFlag.HAS_BUNDLES * has_bundles, delays_s, now_s)
+
+    def send_registration(self, neighbor: PeerNeighbor, now_s: float) -> None:
+        reaches = self._take_unreported(now_s) if neighbor.hop_count < self._links.hop_count else []
+        packet = PeerPacket(PeerType.REGISTER, neighbor.address, 0, encode_reaches(reaches))
+        self._links.send_request(neighbor, packet, b"", False, now_s)
+
+    def handle_timer(self, demand: Demand, now_s: float) -> None:
+        """Send the report, registration or probe that is due, and set `timer_s`."""
+        if self.is_connected:
+            self._send_report(now_s)
+            self.timer_s = self._report_due_s
+        elif self.isolation_start_s == math.inf and not demand.has_emergency:
+            self.timer_s = math.inf
+        else:
+            self.timer_s = min(self._register(now_s), self._probe(demand, now_s))
+
+    def _schedule_report(self, members: Iterable[int], delay_s: float, now_s: float) -> None:
+        self._unreported.update(members)
+        if self._unreported:
+            self._report_due_s = min(self._report_due_s, now_s + delay_s)
+
+    def _take_unreported(self, now_s: float) -> list[Reach]:
+        """A member that has not been heard for an interval may be out of range, and counts as carried."""
+        reaches = [
+            Reach(member, self._address, hop_count if now_s < heard_s + REGISTRATION_INTERVAL_S else NO_ROUTE)
+            for member, (_, hop_count, heard_s) in reversed(self._dependents.items())
+            if now_s < heard_s + REACH_LIFETIME_S and (member in self._unreported or not self.is_connected)
+        ]
+        self._unreported, self._report_due_s = set(), math.inf
+        return reaches[:REACH_COUNT_MAX]
+
+    def _send_report(self, now_s: float) -> None:
+        if now_s >= self._report_due_s and (reaches := self._take_unreported(now_s)):
+            packet = Packet(PacketKind.CUSTODY, self._address, UPLINK_ADDRESS, encode_reaches(reaches))
+            if not self._radio.send_packet(packet, now_s):
+                self._schedule_report((reach.member for reach in reaches), _RENEWAL_DELAY_S, now_s)
+
+    def _register(self, now_s: float) -> float:
+        """Return when the next registration is due."""
+        links = self._links
+        upstreams = links.list_upstreams(now_s)[:_UPSTREAM_COUNT]
+        if now_s >= self._report_due_s and upstreams:
+            self._report_due_s = math.inf
+            for upstream in upstreams:
+                upstream.registered_s = min(upstream.registered_s, now_s - REGISTRATION_INTERVAL_S)
+        due_s = self._report_due_s if upstreams else math.inf
+        for upstream in upstreams:
+            upstream_due_s = max(upstream.registered_s + REGISTRATION_INTERVAL_S, upstream.retry_s)
+            if now_s >= upstream_due_s and links.is_idle:
+                self.send_registration(upstream, now_s)
+            due_s = min(due_s, upstream_due_s)
+        return due_s
+
+    def _probe(self, demand: Demand, now_s: float) -> float:
+        """Return when the next probe is due."""
+        links = self._links
+        has_upstream = links.hop_count != NO_ROUTE
+        self._probe_jitter = self._probe_jitter or self._random.uniform(0.7, 1.3)
+        due_s = math.inf
+        if not has_upstream:
+            interval_s, start_s = _IDLE_PROBE_INTERVAL_S, self.isolation_start_s
+            if demand.has_emergency:
+                interval_s, start_s = _EMERGENCY_PROBE_INTERVAL_S, now_s
+            elif demand.has_bundles:
+                interval_s = _BUNDLE_PROBE_INTERVAL_S
+            else:
+                start_s += _FIRST_IDLE_PROBE_S * self._probe_jitter
+            interval_s = min(
+                interval_s, _PROBE_INTERVAL_MIN_S * _PROBE_INTERVAL_GROWTH ** min(self._probe_count, 9)
+            )
+            due_s = max(start_s, self._probed_s + interval_s * self._probe_jitter)
+        newcomer = demand.newcomer
+        if now_s < self._probed_newcomers.get(newcomer, -math.inf) + _BUNDLE_PROBE_INTERVAL_S:
+            newcomer = 0
+        if not has_upstream or self._is_probe_urgent:
+            due_s = min(due_s, self._probe_request_s, now_s if newcomer else math.inf)
+        spacing_s = self._probe_spacing_s * links.count_crowd(now_s) * max(self._probe_jitter, 1)
+        due_s = max(due_s, self._probed_s + spacing_s)
+        if now_s < due_s or not links.is_idle:
+            return due_s
+        is_urgent = self._is_probe_urgent or (demand.has_emergency and demand.needs_carriers)
+        links.send_probe(
+            newcomer, PeerFlag.HAS_BUNDLES * demand.needs_carriers | PeerFlag.IS_URGENT * is_urgent, now_s
+        )
+        insert_bounded(self._probed_newcomers, newcomer, now_s, REACH_COUNT_MAX)
+        self._probed_s, self._probe_count, self._probe_jitter = now_s, self._probe_count + 1, 0.0
+        self._probe_request_s, self._is_probe_urgent = math.inf, False
+        return now_s + spacing_s
+
+    def restart_probes(self) -> None:
+        """Probe at the shortest interval again, because this handheld has a new bundle."""
+        self._probe_count = 0

@@ -1,0 +1,432 @@
+"""Custody at a handheld: it forwards, carries and opens bundles.
+
+A bundle goes to the first of these that exists: its destination, the neighbor that reaches that, a gateway,
+or the upstream. Without any, its holder keeps it. Only its source makes copies, for carriers.
+"""
+
+import math
+from collections import OrderedDict
+from contextlib import suppress
+from random import Random
+from typing import Any
+
+from ridgemesh.core.bounded import insert_bounded
+from ridgemesh.core.errors import MalformedPacketError
+from ridgemesh.core.ports import Flash, RadioParameters
+from ridgemesh.core.radio_packet import NEARBY_ADDRESS, UPLINK_ADDRESS, Packet, PacketKind
+from ridgemesh.crypto.roster import Role, Roster
+from ridgemesh.custody.bundle import Bundle, is_bundle_valid, parse_bundle
+from ridgemesh.custody.discovery import Demand, Discovery
+from ridgemesh.custody.neighbors import FAILURE_COUNT_MAX, HANDHELD_HOP_COUNT_MAX, NeighborLinks, PeerNeighbor
+from ridgemesh.custody.own_bundles import COPY_COUNTS, OwnBundle, OwnBundles
+from ridgemesh.custody.ports import Custody, EndpointPort, NeighborRadio
+from ridgemesh.custody.store import HANDHELD_LIMITS, BundleStore, Entry
+from ridgemesh.custody.wire import (
+    NO_ROUTE,
+    CustodyStatus,
+    PeerFlag,
+    PeerPacket,
+    PeerType,
+    Reach,
+    Receipt,
+    parse_custody_payload,
+    parse_peer_packet,
+)
+
+COPY_AIRTIME_SHARE = 0.15  # Of the channel, for the routine copies of all handhelds in range together.
+
+_UPLOAD_WINDOW = 3  # Routine bundles on their way to a gateway.
+_RECEIPT_TIMEOUT_S, _EMERGENCY_RECEIPT_TIMEOUT_S = 75.0, 30.0
+# From a handover until a message that is still unproven is handed over again. It doubles each time.
+_RETRY_INTERVAL_S, _EMERGENCY_RETRY_INTERVAL_S = 75.0, 40.0
+_RETRY_INTERVAL_MAX_S, _EMERGENCY_RETRY_INTERVAL_MAX_S = 3600.0, 300.0
+_WAITING_INTERVAL_S = 1800.0  # The same after a gateway has taken it. That gateway may lose its disk.
+_DUPLICATE_AGE_S = 30.0  # A bundle that returns so soon after its handover follows a lost receipt.
+_RECEIPT_BYTES = 30
+_NEWCOMER_DELAY_S = 300.0  # By then, each handheld that was in range from the start has been heard.
+_STATE_INTERVAL_S, _BUSY_INTERVAL_S, _IDLE_INTERVAL_S = 2.0, 1.0, 30.0
+
+
+class HandheldCustody:
+    """Call `handle_timer` at `timer_s`, and with the node's other timers."""
+
+    def __init__(
+        self,
+        address: int,
+        roster: Roster,
+        endpoint: EndpointPort,
+        radio: NeighborRadio,
+        flash: Flash,
+        parameters: RadioParameters,
+        random: Random,
+        now_s: float,
+    ) -> None:
+        self.store = BundleStore(flash, HANDHELD_LIMITS, now_s, is_cached=True)
+        self._address = address
+        self._roster = roster
+        self._endpoint = endpoint
+        self._radio = radio
+        self._parameters = parameters
+        self._links = NeighborLinks(address, radio, parameters, random)
+        self._discovery = Discovery(address, radio, self._links, parameters, random, now_s)
+        self._own = OwnBundles(address, endpoint, self.store, self._discovery)
+        self._uploads: dict[bytes, tuple[Packet, float]] = {}  # By key, each with its timeout.
+        self._handover_times_s: OrderedDict[bytes, float] = OrderedDict()  # By key.
+        self._callers: set[int] = set()  # Neighbors that hold bundles for this one, and await a registration.
+        self._copy_allowed_s = self._state_due_s = -math.inf
+        self._pending_count = 0
+        self.timer_s = now_s
+
+    def handle_timer(self, now_s: float) -> None:
+        pending_count, own = self._endpoint.pending_count, self._own
+        if pending_count > self._pending_count:
+            own.scan_due_s = self._state_due_s = now_s
+        self._pending_count = pending_count
+        if now_s >= min(self._state_due_s, self.timer_s):
+            self._state_due_s = now_s + _STATE_INTERVAL_S
+            if self._discovery.update_state(now_s):
+                own.scan_due_s = self.timer_s = now_s
+        needs_scan = now_s >= own.scan_due_s and (pending_count or self.store.entry_count)
+        if needs_scan:
+            own.update_bundles(self._links.hop_count != NO_ROUTE, now_s)
+        if now_s >= self.timer_s or (needs_scan and self.store.entry_count):
+            self._advance_transfers(now_s)
+
+    def receive_packet(self, packet: Packet, now_s: float) -> None:
+        """Handle a BUNDLE or CUSTODY packet."""
+        role = self._roster.get_role(packet.source)
+        if self._discovery.update_state(now_s):
+            self._own.scan_due_s = self.timer_s = now_s
+        with suppress(MalformedPacketError):
+            if packet.destination == NEARBY_ADDRESS and role is Role.HANDHELD:
+                self._receive_peer_packet(packet.source, parse_peer_packet(packet.payload), now_s)
+            elif packet.destination == self._address and role in (Role.GATEWAY, Role.COORDINATOR):
+                self._receive_network_packet(packet, now_s)
+
+    def find_custody(self, message_id: bytes) -> Custody | None:
+        """Return who last took a copy of this handheld's pending message."""
+        for entry in self.store.list_entries():
+            if (
+                entry.holder
+                and not (entry.depositor or entry.is_proof)
+                and message_id.startswith(entry.id_prefix)
+            ):
+                return Custody(CustodyStatus(entry.status), entry.holder)
+        return None
+
+    def get_status(self, now_s: float) -> dict[str, Any]:
+        """Describe the handheld through which this one has a route, and what it holds for other members."""
+        get_call_sign = self._roster.get_call_sign
+        upstreams = [] if self._discovery.is_connected else self._links.list_upstreams(now_s)
+        entries = [entry for entry in self.store.list_entries() if entry.depositor]
+        emergencies = (
+            entry
+            for entry in entries
+            if entry.is_emergency
+            and not entry.is_proof
+            and self._roster.get_role(entry.destination) is not Role.HANDHELD
+        )
+        return {
+            "through": get_call_sign(upstreams[0].address) if upstreams else None,
+            "held": len(entries),
+            "unconfirmed_emergencies": sorted({get_call_sign(entry.source) or "" for entry in emergencies}),
+            "airtime_s": round(self._links.airtime_s, 1),
+            "storage_errors": self.store.error_count,
+        }
+
+    def _receive_network_packet(self, packet: Packet, now_s: float) -> None:
+        self.timer_s = now_s
+        if packet.kind is PacketKind.BUNDLE:
+            bundle = parse_bundle(packet.payload)
+            if status := self._accept_bundle(bundle, packet.source, True, now_s):
+                receipt = status.create_packet(self._address, packet.source)
+                self._radio.send_packet(receipt, now_s)
+        elif isinstance(payload := parse_custody_payload(packet.payload), Receipt):
+            self._end_upload(payload.key)
+            self._apply_receipt(payload, packet.source, now_s)
+        else:
+            for reach in payload:
+                self._own.record_hint(reach.member, now_s)
+
+    def _receive_peer_packet(self, sender: int, packet: PeerPacket, now_s: float) -> None:
+        links, discovery = self._links, self._discovery
+        neighbor = links.receive_packet(sender, packet, now_s)
+        is_addressed = packet.target == self._address
+        if is_addressed or not packet.target or packet.peer_type is PeerType.PROBE:
+            self.timer_s = now_s
+        if neighbor:
+            self._receive_current_packet(neighbor, packet, now_s)
+        elif (packet.peer_type is PeerType.PROBE and not packet.target) or (
+            is_addressed and _is_request(packet)
+        ):
+            is_waiting = any(entry.destination == sender for entry in self.store.list_entries())
+            discovery.answer_probe(sender, packet, is_waiting, now_s)
+        elif packet.hop_count < HANDHELD_HOP_COUNT_MAX and links.hop_count == NO_ROUTE:
+            discovery.request_probe(now_s)
+            self.timer_s = now_s
+        if (
+            packet.peer_type is PeerType.BUNDLE and not is_addressed
+        ):  # A proof needs no evidence of freshness.
+            bundle = parse_bundle(packet.body)
+            is_held = any(entry.id_prefix == bundle.id_prefix for entry in self.store.list_entries())
+            if bundle.is_proof and is_held and is_bundle_valid(bundle, self._roster):
+                self._apply_proof(bundle, now_s)
+                self.timer_s = now_s
+
+    def _receive_current_packet(self, neighbor: PeerNeighbor, packet: PeerPacket, now_s: float) -> None:
+        links, sender = self._links, neighbor.address
+        self._discovery.update_state(now_s)
+        match packet.peer_type:
+            case PeerType.OFFER if links.request and links.request.target == sender:
+                if not links.request.key:
+                    neighbor.registered_s = now_s
+                    self._callers.discard(sender)
+                links.finish_request()  # After a bundle, the offer brings the neighbor's new token.
+            case PeerType.OFFER:
+                neighbor.registered_s = -math.inf  # It may have restarted.
+                if packet.flags & PeerFlag.HAS_BUNDLES:
+                    self._callers.add(sender)
+            case PeerType.REGISTER if isinstance(reaches := parse_custody_payload(packet.body), list):
+                self._discovery.record_dependents(sender, [Reach(sender, sender, 0), *reaches], True, now_s)
+                links.send_reply(neighbor, PeerType.OFFER, b"", False, now_s)
+            case PeerType.RECEIPT if isinstance(receipt := parse_custody_payload(packet.body), Receipt):
+                if links.request == (sender, receipt.key):
+                    links.finish_request()
+                self._apply_receipt(receipt, sender, now_s)
+            case PeerType.BUNDLE:
+                bundle, is_inbound = parse_bundle(packet.body), bool(packet.flags & PeerFlag.IS_INBOUND)
+                if packet.hop_count and self._roster.get_role(bundle.source) is Role.HANDHELD:
+                    reach = Reach(bundle.source, sender, bundle.source != sender)
+                    if not is_inbound or bundle.source == sender:
+                        self._discovery.record_dependents(sender, [reach], False, now_s)
+                if answer := self._accept_bundle(bundle, sender, is_inbound, now_s):
+                    links.send_reply(neighbor, PeerType.RECEIPT, answer.encode(), bundle.is_emergency, now_s)
+
+    def _accept_bundle(
+        self, bundle: Bundle, depositor: int, is_inbound: bool, now_s: float
+    ) -> Receipt | None:
+        """Return the receipt, or None if the proof that this handheld sends next replaces it."""
+        store, roster = self.store, self._roster
+        refusal = Receipt(CustodyStatus.FULL, bundle.key)
+        if not is_bundle_valid(bundle, roster) or bundle.source == self._address:
+            return refusal
+        if bundle.is_proof:
+            self._apply_proof(bundle, now_s)
+            if bundle.destination == self._address:
+                return Receipt(CustodyStatus.FORWARDED, bundle.key)
+        elif bundle.destination == self._address:
+            proof = self._endpoint.open_bundle(bundle, now_s)
+            if not (proof and (entry := store.add_bundle(proof, self._address, 0, False, now_s))):
+                return refusal
+            entry.due_s, entry.copy_count = 0.0, 0
+            store.save_state(entry)
+            hop = self._find_route(entry, now_s)
+            is_returned = isinstance(hop, PeerNeighbor) and hop.address == depositor
+            is_from_network = roster.get_role(depositor) is not Role.HANDHELD
+            return None if is_returned or is_from_network else Receipt(CustodyStatus.FORWARDED, bundle.key)
+        elif held_proof := store.find_proof(bundle, roster, now_s):
+            held_proof[0].due_s = 0.0
+            store.save_state(held_proof[0])
+            return Receipt(CustodyStatus.FORWARDED, bundle.key)
+        if now_s < self._handover_times_s.get(bundle.key, -math.inf) + _DUPLICATE_AGE_S:
+            return Receipt(CustodyStatus.FORWARDED, bundle.key)
+        account = bundle.destination if is_inbound else bundle.source
+        if not (entry := store.add_bundle(bundle, account, depositor, is_inbound, now_s)):
+            return refusal
+        hop = self._find_route(entry, now_s)
+        is_moving = hop is not None and not (
+            isinstance(hop, PeerNeighbor) and hop.failure_count >= FAILURE_COUNT_MAX
+        )
+        return Receipt(CustodyStatus.FORWARDED if is_moving else CustodyStatus.CARRIED, bundle.key)
+
+    def _apply_proof(self, proof: Bundle, now_s: float) -> None:
+        """Only a verified proof removes another holder's copy before that has been handed over."""
+        if proof.destination == self._address:
+            self._endpoint.apply_proof(proof, now_s)
+            self._own.scan_due_s = now_s
+        for entry in self.store.remove_proven_entries(proof, self._roster):
+            self._end_upload(entry.key)
+            if self._links.request and self._links.request.key == entry.key:
+                self._links.finish_request()
+
+    def _apply_receipt(self, receipt: Receipt, holder: int, now_s: float) -> None:
+        store, status = self.store, receipt.status
+        if (entry := store.find_entry(receipt.key)) is None:
+            return
+        is_own, is_carried = not entry.depositor, status is CustodyStatus.CARRIED
+        if is_own and status in (CustodyStatus.CARRIED, CustodyStatus.FULL):
+            record = self._own.get_record(entry, now_s)
+            entry.copy_count -= not is_carried and holder in record.unconfirmed_carriers
+            record.unconfirmed_carriers.discard(holder)
+            record.carriers.add(holder)
+        if status is not CustodyStatus.FULL:
+            # An SOS stays with each holder until its proof, so that its holder can tell that none has come.
+            is_kept = (entry.is_emergency or is_own) and not entry.is_proof
+            if not (is_kept or (is_own and is_carried)):
+                store.remove_entry(entry)
+                insert_bounded(self._handover_times_s, entry.key, now_s, HANDHELD_LIMITS.slot_count)
+                return
+            entry.holder, entry.status = holder, status
+        if not (is_own and is_carried) or self._find_route(entry, now_s):
+            self._defer_entry(entry, _WAITING_INTERVAL_S if status is CustodyStatus.WAITING else 0, now_s)
+        store.save_state(entry, is_synced=is_own)
+
+    def _defer_entry(self, entry: Entry, delay_min_s: float, now_s: float) -> None:
+        delay_s = _RETRY_INTERVAL_S * 2 ** min(entry.attempt_count, 8)
+        delay_s = max(min(delay_s, _RETRY_INTERVAL_MAX_S), delay_min_s)
+        if entry.is_emergency:
+            delay_s = min(
+                _EMERGENCY_RETRY_INTERVAL_S * 2 ** min(entry.attempt_count, 8),
+                _EMERGENCY_RETRY_INTERVAL_MAX_S,
+            )
+        entry.attempt_count, entry.due_s = entry.attempt_count + 1, self.store.get_time_s(now_s) + delay_s
+
+    def _find_route(self, entry: Entry, now_s: float) -> PeerNeighbor | int | None:
+        """Return the next hop toward the destination: a neighbor, `UPLINK_ADDRESS`, or None."""
+        links, discovery = self._links, self._discovery
+        neighbors = [links.get_neighbor(entry.destination, now_s)]
+        # A bundle that a neighbor has passed inward gets only one more hop, and so cannot loop.
+        if not (entry.is_inbound and self._roster.get_role(entry.depositor) is Role.HANDHELD):
+            next_hop = discovery.find_next_hop(entry.destination, now_s)
+            neighbors += [next_hop] * (next_hop is not None and next_hop.address != entry.depositor)
+        inward_hops = sorted(
+            filter(None, neighbors), key=lambda other: other.failure_count >= FAILURE_COUNT_MAX
+        )
+        if entry.is_inbound:
+            return inward_hops[0] if inward_hops else None
+        routes: list[PeerNeighbor | int] = [
+            hop for hop in inward_hops[:1] if hop.failure_count < FAILURE_COUNT_MAX
+        ]
+        if not discovery.is_connected:
+            routes += [upstream for upstream in links.list_upstreams(now_s) if upstream not in routes]
+        elif entry.depositor or self._own.get_record(entry, now_s).needs_gateway:
+            routes.append(UPLINK_ADDRESS)
+        return routes[entry.attempt_count % len(routes)] if routes else None
+
+    def _advance_transfers(self, now_s: float) -> None:
+        store, links, discovery = self.store, self._links, self._discovery
+        links.handle_timer(now_s)
+        discovery.update_state(now_s)
+        self._check_uploads(now_s)
+        entries = store.list_current_entries(self._roster, now_s)
+        entries.sort(key=lambda entry: self._rank_entry(entry, now_s))
+        time_s, due_s = store.get_time_s(now_s), now_s + _IDLE_INTERVAL_S if entries else math.inf
+        unrouted = []
+        for entry in entries:
+            hop = self._find_route(entry, now_s)
+            if not entry.is_inbound and (hop is None or entry.attempt_count > 1):
+                unrouted.append(entry)
+            if hop is None or entry.key in self._uploads:
+                continue
+            entry_due_s = max(
+                store.convert_time_s(entry.due_s), hop.retry_s if isinstance(hop, PeerNeighbor) else 0
+            )
+            if time_s >= entry.due_s and now_s >= entry_due_s:
+                self._send_entry(entry, hop, now_s)
+            due_s = min(due_s, entry_due_s)
+        demand = Demand() if discovery.is_connected else self._copy_to_carriers(unrouted, now_s)
+        self._callers = {other.address for other in links.list_neighbors(now_s)} & self._callers
+        if self._callers and links.is_idle and (caller := links.get_neighbor(min(self._callers), now_s)):
+            discovery.send_registration(caller, now_s)
+        discovery.handle_timer(demand, now_s)
+        if self._uploads or self._callers:
+            due_s = now_s
+        if demand.needs_carriers or demand.newcomer:
+            due_s = min(due_s, self._copy_allowed_s if self._copy_allowed_s > now_s else math.inf)
+        if not discovery.is_connected and now_s < discovery.isolation_start_s < math.inf:
+            self._own.scan_due_s = min(self._own.scan_due_s, discovery.isolation_start_s)
+            due_s = min(due_s, discovery.isolation_start_s)
+        due_s = min(due_s, discovery.timer_s)
+        self.timer_s = min(due_s if due_s > now_s else now_s + _BUSY_INTERVAL_S, links.get_timer())
+
+    def _rank_entry(self, entry: Entry, now_s: float) -> tuple[bool, bool, int, float]:
+        """Emergencies go first, then proofs, then texts. A position has the shortest lifetime."""
+        own_class = 0 if entry.depositor else self._own.get_record(entry, now_s).message_class
+        return not entry.is_emergency, not entry.is_proof, own_class, -(entry.expiry_s // 3600)
+
+    def _send_entry(self, entry: Entry, hop: PeerNeighbor | int, now_s: float) -> None:
+        if isinstance(hop, PeerNeighbor):
+            is_inward = hop.address == entry.destination or hop is self._discovery.find_next_hop(
+                entry.destination, now_s
+            )
+            if self._send_to_neighbor(entry, hop, is_inward, now_s) and entry.attempt_count and not is_inward:
+                self._discovery.request_probe(now_s, is_urgent=True)
+        elif entry.is_emergency or len(self._uploads) < _UPLOAD_WINDOW:
+            bundle = self.store.read_bundle(entry, now_s)
+            packet = bundle and bundle.create_packet(self._address, UPLINK_ADDRESS)
+            if packet and self._radio.send_packet(packet, now_s):
+                self._uploads[entry.key] = packet, math.inf
+                if entry.depositor:
+                    self._discovery.record_carried_sources([entry.source], now_s)
+
+    def _send_to_neighbor(self, entry: Entry, neighbor: PeerNeighbor, is_inbound: bool, now_s: float) -> bool:
+        if not (self._links.is_idle and (bundle := self.store.read_bundle(entry, now_s))):
+            return False
+        packet = PeerPacket(
+            PeerType.BUNDLE, neighbor.address, PeerFlag.IS_INBOUND * is_inbound, bundle.encode()
+        )
+        self._links.send_request(neighbor, packet, entry.key, entry.is_emergency, now_s)
+        return True
+
+    def _copy_to_carriers(self, entries: list[Entry], now_s: float) -> Demand:
+        """Give one of the own bundles among `entries`, which have no working route, to one more carrier."""
+        links = self._links
+        demand = Demand(bool(entries), any(entry.is_emergency for entry in entries))
+        neighbors = [other for other in links.list_neighbors(now_s) if now_s >= other.retry_s]
+        for entry in entries:
+            if entry.depositor or (links.hop_count != NO_ROUTE and not entry.is_emergency):
+                continue
+            record = self._own.get_record(entry, now_s)
+            copy_count, addresses = COPY_COUNTS[record.message_class], set(record.unconfirmed_carriers)
+            if entry.copy_count < copy_count:
+                demand = demand._replace(needs_carriers=True)
+                addresses.update(other.address for other in neighbors)
+            elif entry.copy_count < 2 * copy_count:
+                since_s = max(record.created_s, self._discovery.isolation_start_s + _NEWCOMER_DELAY_S)
+                newcomers = [a for a in links.list_newcomers(since_s, now_s) if a not in record.carriers]
+                addresses.update(newcomers)
+                unknown = (address for address in newcomers if not links.get_neighbor(address, now_s))
+                demand = demand._replace(newcomer=demand.newcomer or next(unknown, 0))
+            candidates = [other for other in neighbors if other.address in addresses - record.carriers]
+            if candidates and (entry.is_emergency or now_s >= self._copy_allowed_s):
+                self._send_copy(entry, record, candidates, now_s)
+        return demand
+
+    def _send_copy(
+        self, entry: Entry, record: OwnBundle, candidates: list[PeerNeighbor], now_s: float
+    ) -> None:
+        """A copy counts from its first transmission, because only its receipt may be lost."""
+        unconfirmed = record.unconfirmed_carriers
+        carrier = max(candidates, key=lambda other: (other.address in unconfirmed, other.heard_s))
+        if not self._send_to_neighbor(entry, carrier, False, now_s):
+            return
+        entry.copy_count += carrier.address not in unconfirmed
+        unconfirmed.add(carrier.address)
+        self.store.save_state(entry)
+        if not entry.is_emergency:
+            airtime_s = sum(
+                map(self._parameters.get_airtime_s, (entry.size_bytes + _RECEIPT_BYTES, _RECEIPT_BYTES))
+            )
+            self._copy_allowed_s = now_s + airtime_s * self._links.count_crowd(now_s) / COPY_AIRTIME_SHARE
+
+    def _check_uploads(self, now_s: float) -> None:
+        """Start the timeout of each bundle that has left the radio's queue."""
+        for key, (packet, timeout_s) in list(self._uploads.items()):
+            if not self._discovery.is_connected:
+                self._end_upload(key)
+            elif timeout_s == math.inf and not self._radio.is_queued(packet):
+                duration_s = _EMERGENCY_RECEIPT_TIMEOUT_S if packet.is_emergency else _RECEIPT_TIMEOUT_S
+                self._uploads[key] = packet, now_s + duration_s
+            elif now_s >= timeout_s:
+                self._end_upload(key)
+                if (entry := self.store.find_entry(key)) and not entry.is_emergency:
+                    self._defer_entry(entry, 0, now_s - _RETRY_INTERVAL_S)
+                    self.store.save_state(entry)
+
+    def _end_upload(self, key: bytes) -> None:
+        if upload := self._uploads.pop(key, None):
+            self._radio.cancel_packet(upload[0])
+
+
+def _is_request(packet: PeerPacket) -> bool:
+    return packet.peer_type not in (PeerType.OFFER, PeerType.RECEIPT)

@@ -1,0 +1,74 @@
+"""What custody uses of an endpoint's messaging and of a handheld's radio."""
+
+from enum import IntEnum
+from typing import NamedTuple, Protocol
+
+from ridgemesh.core.radio_packet import Packet
+from ridgemesh.custody.bundle import Bundle
+from ridgemesh.custody.wire import CustodyStatus
+
+
+class MessageClass(IntEnum):
+    EMERGENCY = 0
+    ROUTINE = 1
+    GROUP_COPY = 2  # One of many, so its timeout is no reason to leave it with a gateway.
+    POSITION = 3
+
+
+class PendingMessage(NamedTuple):
+    """A message in the outbox, which goes on retrying it whoever holds a copy."""
+
+    id_prefix: bytes
+    destination: int
+    message_class: MessageClass
+    is_for_handheld: bool
+    has_timed_out: bool
+
+
+class Custody(NamedTuple):
+    """Who last took a copy of a pending message."""
+
+    status: CustodyStatus
+    holder: int
+
+
+class EndpointPort(Protocol):
+    @property
+    def pending_count(self) -> int: ...
+
+    def list_pending_messages(self, now_s: float) -> list[PendingMessage]:
+        """Return the messages for members that this node is to send, the oldest first."""
+
+    def create_bundle(self, id_prefix: bytes, now_s: float) -> Bundle | None:
+        """Return None if the pending message with `id_prefix` is too long, or must not be sent yet."""
+
+    def open_bundle(self, bundle: Bundle, now_s: float) -> Bundle | None:
+        """Save and show the message in `bundle`, and return its proof. Return None if it is not saved."""
+
+    def apply_proof(self, proof: Bundle, now_s: float) -> None: ...
+
+
+class NeighborRadio(Protocol):
+    """A handheld's radio network."""
+
+    @property
+    def parent(self) -> int: ...
+
+    @property
+    def listening_channel(self) -> int:
+        """What another handheld passes to `send_to_handhelds` to reach this one. It is below 16."""
+
+    def is_connected(self, now_s: float) -> bool:
+        """Return whether a relay with an uplink is in range."""
+
+    def is_isolated(self, now_s: float) -> bool:
+        """Return whether no relay is in range."""
+
+    def send_packet(self, packet: Packet, now_s: float) -> bool: ...
+
+    def send_to_handhelds(self, packet: Packet, channel: int | None, now_s: float) -> bool:
+        """Transmit `packet` once without acknowledgement: to `channel`, or with None to all."""
+
+    def is_queued(self, packet: Packet) -> bool: ...
+
+    def cancel_packet(self, packet: Packet) -> None: ...
