@@ -10,10 +10,11 @@ from ridgemesh.messaging.store.positions import Position
 
 STALE_AFTER_S = 1800
 UID_PREFIX = "ridgemesh-"
+ALERT_TYPE = "b-a-o-tbl"
+CANCELLATION_TYPE = "b-a-o-can"
+MOVE_TAG = "ridgemesh_move"  # In the details of a cancellation that the same alert follows.
 
 _POSITION_TYPE = "a-f-G-U-C"
-_ALERT_TYPE = "b-a-o-tbl"
-_CANCELLATION_TYPE = "b-a-o-can"
 _DELETION_TYPE = "t-x-d-d"
 _CHAT_TYPE = "b-t-f"
 _CHAT_ROOM = "All Chat Rooms"
@@ -39,7 +40,7 @@ def find_ended_uid(uid: str, event_type: str) -> str | None:
     """Return the uid of the alert or marker that the event `uid` cancels or removes."""
     if match := re.fullmatch(rf"GeoChat\.(.+)\.{_CHAT_ROOM}\.(\w+)-cancel", uid):
         return f"{match[1]}-{match[2]}-9-1-1"
-    return uid.removesuffix("-removal") if event_type in (_CANCELLATION_TYPE, _DELETION_TYPE) else None
+    return uid.removesuffix("-removal") if event_type in (CANCELLATION_TYPE, _DELETION_TYPE) else None
 
 
 def _describe_fix(position: Position | None) -> str:
@@ -124,5 +125,5 @@ def encode_alert(
     SubElement(detail, "emergency", attributes).text = member.call_sign
     uid = get_alert_uid(member, notice_id)
     return _encode_event(
-        uid, _CANCELLATION_TYPE if is_cancelled else _ALERT_TYPE, position, utc_s, detail, text
+        uid, CANCELLATION_TYPE if is_cancelled else ALERT_TYPE, position, utc_s, detail, text
     )

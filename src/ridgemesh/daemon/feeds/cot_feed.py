@@ -14,6 +14,7 @@ from pathlib import Path
 from ridgemesh.core.errors import NotFoundError, StorageError
 from ridgemesh.crypto.roster import Member, Role
 from ridgemesh.daemon.connection import disable_linger, get_socket, is_connection_stalled
+from ridgemesh.daemon.feeds.alert_moves import AlertMover
 from ridgemesh.daemon.feeds.cot import (
     STALE_AFTER_S,
     encode_alert,
@@ -71,6 +72,7 @@ class CotFeed:
         self._sos = SosService(messenger)
         self._connection = Reconnector(f"Cursor on Target feed {config.cot}")
         self._peer_events = PeerEvents()
+        self._alert_mover = AlertMover(self._peer_events)
         self._applied_ends: set[str] = set()  # The uids that `_has_server_end` omitted in the last poll.
         self._stored_ends: set[str] = set()
         with suppress(StorageError):
@@ -105,7 +107,7 @@ class CotFeed:
         )
 
         async def send_event(event: bytes) -> None:
-            writer.write(event)
+            writer.write(self._alert_mover.encode_cancellation(event) + event)
             await writer.drain()
 
         async def read_input() -> None:  # A TAK server sends every client's events to every other.

@@ -5,10 +5,10 @@ from collections import OrderedDict
 from contextlib import suppress
 from datetime import datetime
 from typing import NamedTuple
-from xml.etree.ElementTree import ParseError, fromstring
+from xml.etree.ElementTree import Element, ParseError, fromstring
 
 from ridgemesh.core.bounded import insert_bounded
-from ridgemesh.daemon.feeds.cot import UID_PREFIX, find_ended_uid
+from ridgemesh.daemon.feeds.cot import MOVE_TAG, UID_PREFIX, find_ended_uid
 
 _EVENT_BYTES_MAX = 65_536
 _UID_LENGTH_MAX = 200
@@ -19,6 +19,11 @@ class _Observation(NamedTuple):
     time_s: float  # The event's own Unix time.
     point: tuple[float, float]
     received_s: float
+
+
+def parse_point(event: Element) -> tuple[float, float] | None:
+    point = event.find("point")
+    return None if point is None else (float(point.attrib["lat"]), float(point.attrib["lon"]))
 
 
 class PeerEvents:
@@ -53,20 +58,24 @@ class PeerEvents:
             observation and observation.time_s > time_s and math.dist(observation.point, point) > 5e-6
         )
 
+    def get_point(self, uid: str) -> tuple[float, float] | None:
+        return self._observations[uid].point if uid in self._observations else None
+
     def get_reception_time_s(self, uid: str) -> float:
         return self._observations[uid].received_s if uid in self._observations else -math.inf
 
     def _record_event(self, document: bytes, now_s: float) -> None:
         event = fromstring(document)
-        uid, point = event.attrib["uid"], event.find("point")
-        if UID_PREFIX not in uid or len(uid) > _UID_LENGTH_MAX:
+        uid = event.attrib["uid"]
+        if (
+            UID_PREFIX not in uid
+            or len(uid) > _UID_LENGTH_MAX
+            or event.find(f"detail/{MOVE_TAG}") is not None
+        ):
             return
         if ended_uid := find_ended_uid(uid, event.attrib["type"]):
             self.record_end(ended_uid, now_s)
-        elif point is not None:
+        elif point := parse_point(event):
             time_s = datetime.fromisoformat(event.attrib["time"]).timestamp()
-            coordinates = float(point.attrib["lat"]), float(point.attrib["lon"])
             if uid not in self._observations or time_s >= self._observations[uid].time_s:
-                insert_bounded(
-                    self._observations, uid, _Observation(time_s, coordinates, now_s), _UID_COUNT_MAX
-                )
+                insert_bounded(self._observations, uid, _Observation(time_s, point, now_s), _UID_COUNT_MAX)
