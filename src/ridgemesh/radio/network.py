@@ -179,7 +179,9 @@ class RadioNetwork:
 
     @property
     def paces_senders(self) -> bool:
-        return isinstance(self._congestion, CellCongestionControl) and self._congestion.is_in_cell
+        congestion = self._congestion
+        is_in_cell = isinstance(congestion, CellCongestionControl) and congestion.is_in_cell
+        return is_in_cell or congestion.is_admission_limited
 
     @property
     def busy_share(self) -> float:

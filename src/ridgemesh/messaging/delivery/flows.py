@@ -100,6 +100,7 @@ class OutboxEntry:
     sent_packets: list[Packet] = field(default_factory=list)  # Given to the network in this attempt.
     is_queued: bool = False  # One of those awaits its first hop.
     deadline_s: float = math.inf  # In flight: the next poll of the queue, or the timeout.
+    started_at_s: float = -math.inf  # Of the latest attempt.
     first_sent_at_s: float | None = None
     sent_at_s: float = -math.inf  # When the latest attempt left the queue.
     timeout_count: int = 0
@@ -142,6 +143,10 @@ class Flow:
     unreachable_since_s: float | None = None
     heard_at_s: float = -math.inf
     active_at_s: float = -math.inf  # The later of `heard_at_s` and the newest submission.
+    newest_position: OutboxEntry | None = None
+    backlog_wait_count: float = 0.0  # The rest of the `BacklogPacer`'s wait, in mean waits.
+    backlog_check_s: float = -math.inf
+    backlog_released_s: float = -math.inf  # Attempts at this time need no wait. Infinite until one starts.
 
     @property
     def is_emergency(self) -> bool:
@@ -180,12 +185,23 @@ class Flow:
         if not _is_position_report(entry):
             self.insert_entry(entry)
             return
-        current_entries = takewhile(lambda other: not other.is_backlog or other.timeout_count, self.waiting)
+        current_entries = takewhile(lambda other: not other.is_backlog, self.waiting)
         for older_entry in list(filter(_is_position_report, current_entries)):
             older_entry.is_backlog = True
             self.waiting.remove(older_entry)
             self.waiting.append(older_entry)
         self.waiting.appendleft(entry)
+        self.newest_position = entry
+
+    def return_entry(self, entry: OutboxEntry) -> None:
+        """Queue `entry` again after an attempt, ahead of the later messages of its kind."""
+        entry.is_backlog = _is_position_report(entry) and entry is not self.newest_position
+
+        def rank_entry(other: OutboxEntry) -> tuple[bool, bool, int]:
+            return other is not self.newest_position, other.is_backlog, other.message.row_id
+
+        earlier_entries = takewhile(lambda other: rank_entry(other) < rank_entry(entry), self.waiting)
+        self.waiting.insert(sum(1 for _ in earlier_entries), entry)
 
     def insert_entry(self, entry: OutboxEntry) -> None:
         """Queue `entry` last, but ahead of the backlog unless it belongs to it."""

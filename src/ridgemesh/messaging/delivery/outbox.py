@@ -19,6 +19,7 @@ from ridgemesh.core.errors import StorageError
 from ridgemesh.core.radio_packet import Packet
 from ridgemesh.crypto.stored_proof import StoredProof
 from ridgemesh.messaging.context import MessagingContext
+from ridgemesh.messaging.delivery.backlog import BacklogPacer
 from ridgemesh.messaging.delivery.congestion import CongestionController
 from ridgemesh.messaging.delivery.downtime import (
     CLOCK_TOLERANCE_S,
@@ -78,6 +79,7 @@ class Outbox:
         self._expiry_heap: list[tuple[float, bytes]] = []
         self._delay_heap: list[tuple[float, bytes]] = []
         self._repairs = RepairQueue()
+        self._backlog = BacklogPacer(context)
         # The end of the wait of each message that may have expired while the host was off.
         self._hold_ends_s: dict[Flow, float] = {}
         self._started_at_s = now_s
@@ -240,8 +242,9 @@ class Outbox:
             self._refund_overflow(entry, now_s)
             entry.flow.record_contact(now_s)
             entry.timeout_count = entry.flow.timeout_count = 0
+            entry.flow.backlog_released_s = math.inf
         self._detach_entry(entry, now_s)
-        entry.flow.waiting.appendleft(entry)
+        entry.flow.return_entry(entry)
         entry.flow.resume_at_s = now_s
 
     def end_backoff(self, address: bytes, now_s: float) -> None:
@@ -266,7 +269,7 @@ class Outbox:
             if entry.message.recipient == address and current_packets.isdisjoint(entry.sent_packets):
                 entry.first_sent_at_s = None
                 self._detach_entry(entry, now_s)
-                entry.flow.waiting.appendleft(entry)
+                entry.flow.return_entry(entry)
         self.end_backoff(address, now_s)
 
     def record_attachment(self, address: bytes, now_s: float) -> None:
@@ -341,7 +344,10 @@ class Outbox:
                 self._release_entry(entry, now_s)
         self._release_due_repairs(now_s)
         for entry in [entry for entry in self._in_flight.values() if entry.deadline_s <= now_s]:
-            if entry.is_queued:
+            if entry.is_queued and self._backlog.must_withdraw(entry, now_s):
+                self._detach_entry(entry, now_s)
+                entry.flow.return_entry(entry)
+            elif entry.is_queued:
                 self._transmit_packets(entry, now_s)
             elif entry.message.is_emergency and now_s < (repair_end_s := self._get_repair_end_s(entry)):
                 entry.deadline_s = repair_end_s  # Congestion has risen since, as in a burst of emergencies.
@@ -443,13 +449,15 @@ class Outbox:
             flow.reason = PendingReason.QUEUED
         ready_flows = flows
         while ready_flows:  # Round robin: one attempt per flow in each pass.
-            ready_flows = [f for f in ready_flows if self._has_slot(f) and self._start_attempt(f, now_s)]
+            ready_flows = [
+                f for f in ready_flows if self._has_slot(f, now_s) and self._start_attempt(f, now_s)
+            ]
         group_flows = [flow for flow in flows if flow.window is WindowKind.GROUP]
         self.has_waiting_copies = bool(group_flows)
         self.needs_attachments = any(flow.is_absent(now_s) for flow in group_flows)
         overflow_at_s = self._start_overflow_attempts(flows, now_s)
-        resume_times_s = (flow.resume_at_s for flow in self._flows.values() if flow.resume_at_s > now_s)
-        self._dispatch_at_s = min((overflow_at_s, *resume_times_s))
+        resume_times_s = (max(flow.resume_at_s, flow.backlog_check_s) for flow in self._flows.values())
+        self._dispatch_at_s = min((overflow_at_s, *(time_s for time_s in resume_times_s if time_s > now_s)))
 
     def _start_overflow_attempts(self, flows: list[Flow], now_s: float) -> float:
         """Serve the most recently active of the `flows` that got no slot. Return when the next is due."""
@@ -469,8 +477,10 @@ class Outbox:
                 entry.is_overflow, self._overflow_times_s[window] = True, now_s + OVERFLOW_INTERVAL_S
         return due_s
 
-    def _has_slot(self, flow: Flow) -> bool:
-        return flow.can_start_attempt and (flow.is_exempt_from_window or self._has_capacity(flow.window))
+    def _has_slot(self, flow: Flow, now_s: float) -> bool:
+        if flow.can_start_attempt and (flow.is_exempt_from_window or self._has_capacity(flow.window)):
+            return True
+        return self._backlog.can_exceed_windows(flow, self._in_flight.values(), now_s)
 
     def _has_capacity(self, window: WindowKind) -> bool:
         routine_count = self._window_usage[WindowKind.ROUTINE]
@@ -482,7 +492,7 @@ class Outbox:
 
     def _start_attempt(self, flow: Flow, now_s: float) -> bool:
         """Move the first waiting entry of `flow` into flight if possible. Return whether it moved."""
-        if not self._check_route(flow, now_s):
+        if not (self._check_route(flow, now_s) and self._backlog.permit_attempt(flow, now_s)):
             return False
         entry = flow.waiting[0]
         try:
@@ -494,6 +504,7 @@ class Outbox:
             flow.defer_attempts(PendingReason.STORAGE_FAILED, now_s + STORAGE_RETRY_S)
             return False
         flow.in_flight_count += 1
+        entry.started_at_s, flow.backlog_released_s = now_s, min(flow.backlog_released_s, now_s)
         entry.window, entry.flow_timeout_count, entry.is_overflow = flow.window, flow.timeout_count, False
         self._window_usage[flow.window] += 1
         flow.waiting.popleft()
@@ -538,7 +549,7 @@ class Outbox:
             entry.deadline_s = now_s + POLL_INTERVAL_S
         elif entry.unsent_packets:
             self._detach_entry(entry, now_s)
-            entry.flow.waiting.appendleft(entry)
+            entry.flow.return_entry(entry)
             entry.flow.defer_attempts(PendingReason.QUEUED, now_s + POLL_INTERVAL_S)
         else:
             if entry.first_sent_at_s is None:
@@ -572,7 +583,7 @@ class Outbox:
         if flow.timeout_count == entry.flow_timeout_count:  # Concurrent attempts count once.
             flow.timeout_count += 1
         if entry.timeout_count <= PROBE_TIMEOUT_COUNT:
-            flow.waiting.appendleft(entry)
+            flow.return_entry(entry)
         else:  # A message that is never proven must not block later ones.
             entry.dispatch_order = now_s + _SHUFFLE_INTERVAL_S
             flow.insert_entry(entry)

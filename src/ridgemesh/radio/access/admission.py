@@ -21,6 +21,8 @@ _LEVEL_MIN = 3.0  # A lower level is not advertised, so an unsaturated relay spe
 _LEVEL_MAX = 10.5
 _INTERVAL_PER_HANDHELD_S = 8.0  # No more is ever needed, so a foreign carrier cannot silence a small cell.
 _RELAY_DECAY_PER_S = 0.004
+_IDLE_AFTER_S = 8.0  # At the target load, a frame is decoded about every 3 s.
+_IDLE_DECAY_PER_S = 0.05
 # The mean wait at which hidden senders offer about 60% of the channel's time, where its goodput is highest.
 _DELAY_TARGET_S = 0.25
 _FRAME_AIRTIME_S = 0.7  # With longer frames, the same load gives a proportionally longer wait.
@@ -57,10 +59,16 @@ class AdmissionController:
         self._handheld_airtime_s = self._airtime_s = 0.0  # Moving averages over the decoded frames.
         self._received_s = -math.inf
         self._is_answer = self._is_full = False  # Of the frame in the modem.
+        self._is_clear = False  # The modem has reported that the last frame left promptly.
         self._overload_share, self._sent_s = 0.0, now_s
 
     def _get_level(self, now_s: float) -> float:
-        return max(self._level - _RELAY_DECAY_PER_S * (now_s - self._updated_s) / self._time_scale, 0.0)
+        """A relay that decodes nothing, and has seen no jam since, limits its handhelds too much."""
+        idle_start_s = max(self._received_s, self._updated_s) + _IDLE_AFTER_S * self._time_scale
+        decay = _RELAY_DECAY_PER_S * (now_s - self._updated_s)
+        if self._is_clear and not self._is_full:
+            decay += _IDLE_DECAY_PER_S * max(now_s - idle_start_s, 0)
+        return max(self._level - decay / self._time_scale, 0.0)
 
     def _adjust_level(self, change: float, now_s: float) -> None:
         self._level, self._updated_s = max(self._get_level(now_s) + change, 0.0), now_s
@@ -83,6 +91,8 @@ class AdmissionController:
         return share * math.exp((held_s - elapsed_s) / _OVERLOAD_MEMORY_S)
 
     def record_reception(self, airtime_s: float, is_from_handheld: bool, now_s: float) -> None:
+        if now_s > self._received_s + _IDLE_AFTER_S * self._time_scale:
+            self._level, self._updated_s = self._get_level(now_s), now_s
         self._handheld_airtime_s += _AIRTIME_GAIN * (is_from_handheld * airtime_s - self._handheld_airtime_s)
         self._airtime_s += _AIRTIME_GAIN * (airtime_s - self._airtime_s)
         self._received_s = now_s
@@ -102,6 +112,7 @@ class AdmissionController:
         """
         delay_s /= self._time_scale
         self._latency_s = min(self._latency_s + _LATENCY_DRIFT_S, max(delay_s, 0.0), _LATENCY_MAX_S)
+        self._is_clear = delay_s < _JAMMED_DELAY_S
         if (self._is_answer and delay_s < _JAMMED_DELAY_S) or not self._airtime_s:
             return math.inf
         delay_s = min(delay_s - self._latency_s, _DELAY_MAX_S) * self._handheld_airtime_s / self._airtime_s
@@ -175,6 +186,7 @@ class AdmissionGate:
             self._control_due_s = self._draw_due_s(_CONTROL_INTERVAL_COUNT * math.exp2(level), now_s)
         else:
             self.timer_s, self._message_due_s, self._control_due_s = math.inf, -math.inf, -math.inf
+        self._congestion.is_admission_limited = self.is_active
         self._pause_link(now_s)
 
     def _draw_due_s(self, interval_s: float, now_s: float) -> float:

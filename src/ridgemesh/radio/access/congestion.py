@@ -40,6 +40,8 @@ _EMERGENCY_SHARE = 0.25  # Of a single emergency's backoff.
 _EMERGENCY_LEVEL_MAX = 3.0
 _OVERLOAD_LEVEL = 3.0
 _OVERLOAD_MEMORY_S = 60.0
+_IDLE_AFTER_S = 40.0  # A branch behind a full relay is idle for shorter times, although it has no room.
+_IDLE_WEIGHT = 15.0
 _EMERGENCY_ACK_DELAY_S = 0.7
 _EMERGENCY_ACK_TIMEOUT_S = 2.2
 _CELL_ACK_DELAY_S = 3.5
@@ -92,7 +94,8 @@ class CongestionControl:
         self._retry_share_target = (
             _RETRY_SHARE_TARGET if parameters.is_persistence_honored else _FIRMWARE_RETRY_SHARE_TARGET
         )
-        self._overload_s = -math.inf
+        self._overload_s = self._discounted_overload_s = self._traffic_s = -math.inf
+        self.is_admission_limited = False
         self.takes_turns = False  # As of the last frame that was due.
         self._level_max = _LEVEL_MAX if parameters.is_persistence_honored else _FIRMWARE_LEVEL_MAX
         self._access_delay_s = context.access_delay_s
@@ -151,15 +154,22 @@ class CongestionControl:
         """
         if not is_emergency or self.emergencies.is_single(now_s):
             return is_emergency
-        is_overloaded = self.get_overload_age_s(now_s) < _OVERLOAD_MEMORY_S * self._context.time_scale
+        is_overloaded = now_s < self._overload_s + _OVERLOAD_MEMORY_S * self._context.time_scale
+        is_overloaded |= self.get_level(now_s) >= _OVERLOAD_LEVEL
         return is_overloaded and not self.emergencies.has_many_senders(now_s)
 
     def record_overload(self, now_s: float) -> None:
         """Note that a relay in range, or this one, is full or saturated."""
-        self._overload_s = now_s
+        self._overload_s = self._discounted_overload_s = self._traffic_s = now_s
+
+    def record_traffic(self, now_s: float) -> None:
+        """Note a relay's frame with packets."""
+        self._discounted_overload_s, self._traffic_s = now_s - self.get_overload_age_s(now_s), now_s
 
     def get_overload_age_s(self, now_s: float) -> float:
-        return 0.0 if self.get_level(now_s) >= _OVERLOAD_LEVEL else now_s - self._overload_s
+        """Time without traffic counts many times, because it shows that the channel has room."""
+        idle_s = max(now_s - self._traffic_s - _IDLE_AFTER_S * self._context.time_scale, 0)
+        return now_s - self._discounted_overload_s + _IDLE_WEIGHT * idle_s
 
     def get_window_s(self, now_s: float, is_emergency: bool = False) -> float:
         relay_unit_s = _DENSE_RELAY_WINDOW_S if self.takes_turns else _RELAY_WINDOW_S

@@ -295,6 +295,8 @@ class ContentionAccess:
         self._modem.observe_frame(frame, self._congestion.get_level, now_s)
         if frame.advertisement:
             level = frame.advertisement.congestion_level
+            if hops:
+                self._congestion.record_traffic(now_s)
             self._record_relay_load(frame.sender, level == FULL_LEVEL, frame.admission_level, now_s)
             self._gate.observe_frame(frame, level == FULL_LEVEL, frame.sender == parent, now_s)
             if self._is_handheld:
