@@ -69,3 +69,20 @@ def test_trace_draws_a_link_with_its_margin(district, tmp_path, open_console, sa
         expect(page.locator("#map .radio-link")).to_have_count(1)
         expect(page.locator("#map .leaflet-tooltip", has_text=" dB")).to_be_visible()
         save_screenshot(page, f"network-map-{name}")
+
+
+def test_card_shows_the_frequency_and_the_load_of_a_cell(cluster, open_console):
+    cell = {"mode": "cell", "frequency": 5, "utilization": 0.84, "planned_utilization": 0.9}
+
+    def add_cells(route):
+        health = route.fetch().json()
+        routers = [router | {"cell": cell | {"advice": "add_relay"}} for router in health["routers"]]
+        route.fulfill(json=health | {"routers": routers})
+
+    page = open_console(cluster.clients["Base"])
+    page.route("**/health", add_cells)
+    page.get_by_role("link", name="Network").click()
+    expect(page.locator(".card", has_text="North")).to_contain_text(
+        "Cell on frequency 5 · 84% busy · 90% at the planned peak · another relay among its handhelds"
+    )
+    page.unroute_all(behavior="ignoreErrors")

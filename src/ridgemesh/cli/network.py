@@ -11,6 +11,10 @@ from ridgemesh.cli.node_options import json_option, node_option
 from ridgemesh.cli.output import escape_text, print_record, print_records
 from ridgemesh.daemon.client import NodeClient
 
+_ADVICE_TEXTS = {
+    "add_relay": "another relay among its handhelds would help most",
+    "add_uplink": "an uplink here would help most",
+}
 _POLL_INTERVAL_S = 0.5
 
 
@@ -40,6 +44,8 @@ def _format_cell(cell: dict[str, Any]) -> str:
         ]
     if cell["planned_utilization"] is not None:
         parts.append(f"{cell['planned_utilization']:.0%} at the planned peak")
+    if cell["advice"]:
+        parts.append(_ADVICE_TEXTS[cell["advice"]])
     return ", ".join(parts)
 
 

@@ -172,7 +172,7 @@ class GatewayNode(RouterNode):
     def _receive_packet(self, packet: Packet, now_s: float) -> bool:
         self._retransmissions.observe_outbound_packet(packet)
         if self._reporter and packet.kind in (PacketKind.MESSAGE, PacketKind.PROOF):
-            self._reporter.record_messages(1, now_s)
+            self._reporter.record_message(self.radio.find_last_relay(packet.source), now_s)
         if packet.kind not in (PacketKind.GROUP, PacketKind.HEALTH, PacketKind.PLAN):
             return self.boundary.receive_radio_packet(packet, now_s)
         if packet.kind is PacketKind.GROUP and (packet.source == UPLINK_ADDRESS or not self.radio.has_uplink):

@@ -78,6 +78,8 @@ class RouterNode(RadioNode):
         return is_started
 
     def _observe_neighbors(self, now_s: float) -> None:
+        if self._reporter:
+            self._neighbors.retain_children(self.radio.cell_access.can_hear)
         silent_children = self._neighbors.observe_neighbors(
             self.radio.list_neighbors(now_s), lambda relay: len(self.radio.list_route(relay)) == 2, now_s
         )

@@ -64,7 +64,8 @@ def test_load_starts_cells_from_reported_links(busy_district):
     planner = get_planner(busy_district)
     assert planner.get_node_status()["cell_plan"]["unconfirmed"] == []
     records = {record["call_sign"]: record for record in call_node(planner, planner.node.list_health_records)}
-    assert len({record["cell"]["frequency"] for record in records.values()}) == 4
+    for gateway in "gateway0", "gateway1":  # The gateways are three hops apart, and may share a frequency.
+        assert len({records[name]["cell"]["frequency"] for name in (gateway, "relay0", "relay1")}) == 3
     utilization = records["relay0"]["cell"]["utilization"]
     assert f"cell on frequency {relay0.frequency}, {utilization:.0%} busy" in _format_router(
         records["relay0"]

@@ -48,7 +48,7 @@ class ReportingDistrict:
         self.frequency_counts = dict.fromkeys(self.levels_db, 8)
         self.handheld_counts = dict.fromkeys(self.levels_db, 15)
         self.timings = dict.fromkeys(self.levels_db, encode_timing(RadioParameters()))
-        self.has_started, self.message_count = False, 0
+        self.has_started, self.message_counts = False, {}
         self.adopters = {}  # Of the relays that have left their planned parents, until their next share.
         self.shares, self.orders, self.deaf, self.planners = {}, [], set(), {}
         for address in sorted(self.addresses[f"coordinator{index}"] for index in range(2)):
@@ -82,6 +82,8 @@ class ReportingDistrict:
         frequency = share.frequency if share and not share.is_withdrawal else NO_CELL
         links = LinkReport(
             share.version if share else 0,
+            self.adopters.get(relay, share.parent if share else 0),
+            relay in self.adopters,
             self.frequency_counts[relay],
             frequency,
             compute_timing_digest(self.timings[relay]),
@@ -91,12 +93,14 @@ class ReportingDistrict:
         data = encode_link_report(links)
         if relay == gateway:
             tree = [relay, *self.relays * (relay == self.gateways[0])]
-            parents = {address: share.parent for address, share in self.shares.items()} | self.adopters
-            cells = [CellCount(cell, parents.get(cell, 0), self.handheld_counts[cell]) for cell in tree]
+            cells = [
+                CellCount(cell, self.handheld_counts[cell], self.message_counts.get(cell, 0)) for cell in tree
+            ]
             mesh_time_s = MESH_TIME_OFFSET_S + self.now_s
-            loads = self.load_per_hour, self.message_count
             data = encode_tree_report(
-                TreeReport(self.timebase_id, mesh_time_s, *loads, self.timings[relay], cells, links)
+                TreeReport(
+                    self.timebase_id, mesh_time_s, self.load_per_hour, self.timings[relay], cells, links
+                )
             )
         for planner in self.planners.values():
             planner.receive_message(gateway, relay.to_bytes(2) + data, self.now_s)
@@ -143,9 +147,9 @@ def test_surge_starts_cells_before_the_mean_load_shows_it(interval_s, is_started
     district = ReportingDistrict(load_per_hour=100)
     district.advance_time(602)
     for _ in range(10):
-        district.message_count = 2
+        district.message_counts = {district.gateways[0]: 2}
         district.send_report(district.gateways[0])
-        district.message_count = 0
+        district.message_counts = {}
         district.advance_time(interval_s)
     assert district.has_started is is_started
 
@@ -170,6 +174,15 @@ def test_successor_keeps_the_parents_and_frequencies(is_restart):
     district.advance_time(200)
     assert district.get_status(district.second)["state"] == "cells"
     assert district.get_structure() == structure and len(district.list_versions() - versions) == 1
+
+
+def test_restarted_planner_waits_for_the_reports_of_relays_in_cells():
+    district = create_planned_district()
+    shares = dict(district.shares)
+    district.deaf.update(district.relays)
+    district.start_coordinator(district.first)
+    district.advance_time(150)
+    assert district.shares == shares and district.get_status()["state"] == "surveying"
 
 
 def test_relay_that_lost_its_share_gets_the_same_one():
@@ -267,11 +280,16 @@ def test_tree_of_a_failed_gateway_moves_and_keeps_its_frequencies():
     assert [district.shares[relay].frequency for relay in district.relays] == frequencies
 
 
-def test_crowd_moves_a_relay_to_the_other_tree():
+@pytest.mark.parametrize("has_busy_senders", [False, True])
+def test_crowd_moves_a_relay_to_the_other_tree(has_busy_senders):
     district = create_planned_district()
     relay = district.addresses["relay1"]
     assert district.shares[relay].root == district.addresses["gateway0"]
-    district.handheld_counts[district.addresses["gateway0"]] = 120
+    if has_busy_senders:
+        district.load_per_hour = 2200
+        district.message_counts = dict.fromkeys(district.levels_db, 2) | {district.addresses["gateway0"]: 20}
+    else:
+        district.handheld_counts[district.addresses["gateway0"]] = 120
     district.advance_time(700)
     assert district.shares[relay].root == district.addresses["gateway1"]
 
@@ -302,7 +320,7 @@ def test_truncated_reports_are_refused_and_change_nothing():
         (gateway, 3),
         (gateway, 12),
         (gateway, 16),
-        (gateway, 34),
+        (gateway, 33),
         (district.relays[0], 5),
     ):
         with pytest.raises(MalformedPacketError):
@@ -350,6 +368,7 @@ def test_displaced_relay_returns_only_if_a_restart_explains_its_move(has_restart
         del district.shares[parent]
         district.send_report(parent)
     district.adopters[child] = gateway
+    district.send_report(child)
     district.advance_time(60)
     assert district.shares[child].version != share.version
     assert district.shares[child].parent == (parent if has_restarted else gateway)

@@ -78,6 +78,12 @@ class NeighborMonitor:
             if entry.overdue_count % _OBSERVATIONS_PER_PROBE == 1 and not entry.is_lost
         ]
 
+    def retain_children(self, is_audible: Callable[[int], bool]) -> None:
+        """Stop following the former children that have moved to another frequency."""
+        self._write_entries(
+            [entry for entry in self._read_entries() if entry.is_reported_lost or is_audible(entry.address)]
+        )
+
     def is_report_due(self) -> bool:
         """Return whether a child was lost or has returned since the last `encode_changes`."""
         return any(entry.is_lost != entry.is_reported_lost for entry in self._read_entries())

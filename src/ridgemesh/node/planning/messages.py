@@ -17,31 +17,32 @@ from ridgemesh.radio.access.cells.plan import RelayPlan, encode_relay_plan, pars
 REPORT_REQUEST = b"\0"
 NO_CELL = 0xFF
 
-# version, frequency count, frequency, timing digest, utilization or `NO_CELL`
-_LINK_REPORT = struct.Struct(">HBBBB")
-_UTILIZATION_STEPS = 128
+# version, parent, frequency count, frequency, timing digest, utilization or `NO_CELL`
+_LINK_REPORT = struct.Struct(">HHBBBB")
+_DISPLACED_FLAG = 0x8000  # In the parent.
+_UTILIZATION_STEPS, _STEPS_PER_DB = 128, 4
 _TIMING = struct.Struct(">4f")  # bit rate, preamble, latency, jitter
 _LINK = struct.Struct(">HB")
-_TREE_REPORT = struct.Struct(
-    f">4sIHB{_TIMING.size}sB"
-)  # The first fields of `TreeReport`, and the cell count
-_CELL = struct.Struct(">HHH")
+_TREE_REPORT = struct.Struct(f">4sIH{_TIMING.size}sB")  # The first fields of `TreeReport`, and the cell count
+_CELL = struct.Struct(">HHB")
 _TIMEBASE_ID_BYTES = 4
 
 
 class LinkReport(NamedTuple):
     version: int  # Of the share that the relay holds, or 0.
+    parent: int  # Or 0.
+    is_displaced: bool  # Whether it has joined another cell than its share names.
     frequency_count: int  # 1 if the relay cannot use cells.
     frequency: int  # In that share, or `NO_CELL`.
     timing_digest: int  # Of `encode_timing`. Slots require the same timing at both ends.
     utilization: float | None  # As measured, or None while the relay is not in its cell.
-    levels_db: dict[int, int]  # By the sending relay.
+    levels_db: dict[int, float]  # By the sending relay.
 
 
 class CellCount(NamedTuple):
     relay: int
-    parent: int
     handheld_count: int
+    message_count: int  # Since the previous report, up to 255.
 
 
 class TreeReport(NamedTuple):
@@ -50,7 +51,6 @@ class TreeReport(NamedTuple):
     timebase_id: bytes
     mesh_time_s: int
     load_per_hour: int
-    message_count: int  # Since the previous report, up to 255.
     timing: bytes
     cells: list[CellCount]
     links: LinkReport
@@ -79,37 +79,43 @@ def compute_timing_digest(timing: bytes) -> int:
 
 
 def encode_link_report(report: LinkReport) -> bytes:
-    utilization = report.utilization
+    version, parent, is_displaced, frequency_count, frequency, digest, utilization, levels_db = report
     code = NO_CELL if utilization is None else min(round(utilization * _UTILIZATION_STEPS), NO_CELL - 1)
-    return _LINK_REPORT.pack(*report[:4], code) + b"".join(starmap(_LINK.pack, report.levels_db.items()))
+    parent |= _DISPLACED_FLAG * is_displaced
+    return _LINK_REPORT.pack(version, parent, frequency_count, frequency, digest, code) + b"".join(
+        _LINK.pack(peer, min(round(level_db * _STEPS_PER_DB), 0xFF)) for peer, level_db in levels_db.items()
+    )
 
 
 def parse_link_report(data: bytes) -> LinkReport:
     try:
-        version, frequency_count, frequency, timing_digest, code = _LINK_REPORT.unpack_from(data)
-        levels_db = dict(_LINK.iter_unpack(data[_LINK_REPORT.size :]))
+        version, parent, frequency_count, frequency, digest, code = _LINK_REPORT.unpack_from(data)
+        levels_db = {
+            peer: level / _STEPS_PER_DB for peer, level in _LINK.iter_unpack(data[_LINK_REPORT.size :])
+        }
     except struct.error as error:
         raise MalformedPacketError(f"a link report cannot have {len(data)} bytes") from error
+    is_displaced, parent = divmod(parent, _DISPLACED_FLAG)
     utilization = None if code == NO_CELL else code / _UTILIZATION_STEPS
-    return LinkReport(version, frequency_count, frequency, timing_digest, utilization, levels_db)
+    return LinkReport(
+        version, parent, bool(is_displaced), frequency_count, frequency, digest, utilization, levels_db
+    )
 
 
 def encode_tree_report(report: TreeReport) -> bytes:
     cells = b"".join(starmap(_CELL.pack, report.cells))
-    return _TREE_REPORT.pack(*report[:5], len(report.cells)) + cells + encode_link_report(report.links)
+    return _TREE_REPORT.pack(*report[:4], len(report.cells)) + cells + encode_link_report(report.links)
 
 
 def parse_tree_report(data: bytes) -> TreeReport:
     try:
-        timebase_id, mesh_time_s, load, message_count, timing, cell_count = _TREE_REPORT.unpack_from(data)
+        timebase_id, mesh_time_s, load, timing, cell_count = _TREE_REPORT.unpack_from(data)
         end = _TREE_REPORT.size + cell_count * _CELL.size
         cells = list(map(CellCount._make, _CELL.iter_unpack(data[_TREE_REPORT.size : end])))
     except struct.error as error:
         raise MalformedPacketError(f"a tree report cannot have {len(data)} bytes") from error
     parse_timing(timing)
-    return TreeReport(
-        timebase_id, mesh_time_s, load, message_count, timing, cells, parse_link_report(data[end:])
-    )
+    return TreeReport(timebase_id, mesh_time_s, load, timing, cells, parse_link_report(data[end:]))
 
 
 def encode_order(order: PlanOrder) -> bytes:

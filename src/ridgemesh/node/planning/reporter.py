@@ -2,12 +2,14 @@
 
 import math
 from collections import Counter
+from operator import attrgetter
 from typing import NamedTuple
 
 from ridgemesh.core.arena import Arena
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.crypto.roster import Role
 from ridgemesh.node.context import NodeContext
+from ridgemesh.node.health.neighbor_monitor import OBSERVATION_INTERVAL_S
 from ridgemesh.node.planning.messages import (
     NO_CELL,
     REPORT_REQUEST,
@@ -26,6 +28,7 @@ TREE_REPORT_INTERVAL_S = 30.0
 
 _LINK_COUNT_MAX = 24
 _CELL_COUNT_MAX = 48  # With the links, they fit one backbone packet.
+_SAMPLE_COUNT_MAX = 40  # A level is the mean of so many observations, because slow fading lasts minutes.
 _PLAIN_LEVEL_DB = 10  # Without signal reports.
 _REPORT_DELAY_S = 60.0, 180.0  # In contention. After a boot, most neighbors have been heard by then.
 _REPORT_INTERVAL_MIN_S, _REPORT_INTERVAL_MAX_S, _REPORT_INTERVAL_GROWTH = 200.0, 3600.0, 3
@@ -36,7 +39,13 @@ _EARLY_REPORT_MESSAGE_COUNT = 2  # While its cell can start, a root reports afte
 
 class _Level(NamedTuple):
     address: int
-    level_db: int
+    level_db: float
+    sample_count: int
+
+
+class _CellTraffic(NamedTuple):
+    relay: int
+    message_count: int
 
 
 class PlanReporter:
@@ -47,21 +56,17 @@ class PlanReporter:
 
     def __init__(self, context: NodeContext, arena: Arena, now_s: float) -> None:
         self._context = context
-        self._levels = AddressTable(arena, "survey_levels", _LINK_COUNT_MAX, "B", _Level)
+        self._levels = AddressTable(arena, "survey_levels", _LINK_COUNT_MAX, "eB", _Level)
+        cell_count = _CELL_COUNT_MAX if context.role is Role.GATEWAY else 1
+        self._traffic = AddressTable(arena, "survey_traffic", cell_count, "B", _CellTraffic)
         self._due_s, self._interval_s = now_s + context.random.uniform(*_REPORT_DELAY_S), 0.0
         self._path_hash = self._message_count = 0
         self.timer_s = math.inf  # For `is_early_report_due`.
         self._load, self._load_updated_s = 0.0, now_s
 
     def observe_radio(self, radio: RadioNetwork, now_s: float) -> bool:
-        """Record the neighbors' levels, and return whether a report is due. Call this every few seconds."""
-        levels_db = dict(self._levels)
-        for neighbor in radio.list_neighbors(now_s):
-            margin_db = _PLAIN_LEVEL_DB if neighbor["margin_db"] is None else neighbor["margin_db"]
-            levels_db[neighbor["short_address"]] = min(max(round(margin_db), 0), 0xFF)
-        self._levels.clear()
-        for address in sorted(levels_db, key=levels_db.__getitem__)[-_LINK_COUNT_MAX:]:
-            self._levels.put_record(_Level(address, levels_db[address]))
+        """Record the neighbors' levels, and return whether a report is due. Call this at each observation."""
+        self._record_levels(radio, now_s)
         if not radio.has_uplink:
             return False
         is_in_cell = radio.cell_access.is_in_cell
@@ -80,48 +85,67 @@ class PlanReporter:
         self._due_s = now_s + self._interval_s - 1
         return True
 
+    def _record_levels(self, radio: RadioNetwork, now_s: float) -> None:
+        levels = {level.address: level for level in self._levels}
+        for neighbor in radio.list_neighbors(now_s):
+            address, margin_db = neighbor["short_address"], neighbor["margin_db"]
+            _, mean_db, count = levels.get(address, (address, 0.0, 0))
+            if not count or neighbor["silent_s"] <= OBSERVATION_INTERVAL_S:
+                count = min(count + 1, _SAMPLE_COUNT_MAX)
+                mean_db += ((_PLAIN_LEVEL_DB if margin_db is None else max(margin_db, 0)) - mean_db) / count
+                levels[address] = _Level(address, mean_db, count)
+        self._levels.clear()
+        for level in sorted(levels.values(), key=attrgetter("level_db"))[-_LINK_COUNT_MAX:]:
+            self._levels.put_record(level)
+
     def is_early_report_due(self, radio: RadioNetwork, now_s: float) -> bool:
         if now_s < self.timer_s:
             return False
         self.timer_s = math.inf
         return not radio.parent and radio.cell_access.awaits_start
 
-    def record_messages(self, message_count: int, now_s: float) -> None:
-        """Count messages that cross this gateway's boundary."""
-        if self._message_count < _EARLY_REPORT_MESSAGE_COUNT <= self._message_count + message_count:
+    def record_message(self, relay: int, now_s: float) -> None:
+        """Count a message or a proof that has reached this gateway from the cell of `relay`."""
+        _, count = self._traffic.get_record(relay) or (relay, 0)
+        self._traffic.put_record(_CellTraffic(relay, min(count + 1, 0xFF)))
+        self._load, self._load_updated_s = self._get_load(now_s) + 3600 / _LOAD_MEMORY_S, now_s
+        self._message_count += 1
+        if self._message_count == _EARLY_REPORT_MESSAGE_COUNT:
             self.timer_s = now_s
-        self._message_count += message_count
-        self._load *= math.exp((self._load_updated_s - now_s) / _LOAD_MEMORY_S)
-        self._load, self._load_updated_s = self._load + message_count * 3600 / _LOAD_MEMORY_S, now_s
+
+    def _get_load(self, now_s: float) -> float:
+        return self._load * math.exp((self._load_updated_s - now_s) / _LOAD_MEMORY_S)
 
     def create_link_report(self, radio: RadioNetwork) -> LinkReport:
         parameters, share, access = self._context.radio_parameters, radio.plan, radio.cell_access
         return LinkReport(
             version=share.version if share else 0,
+            parent=radio.parent,
+            is_displaced=access.is_displaced,
             frequency_count=1 if access.is_modem_slow else parameters.frequency_count,
             frequency=share.frequency if share and not share.is_withdrawal else NO_CELL,
             timing_digest=compute_timing_digest(encode_timing(parameters)),
             utilization=access.utilization if access.is_in_cell else None,
-            levels_db=dict(self._levels),
+            levels_db={address: level_db for address, level_db, _ in self._levels},
         )
 
     def create_tree_report(self, radio: RadioNetwork, now_s: float) -> TreeReport:
         roster, clock = self._context.roster, radio.clock
         assert roster is not None
         counts = Counter(radio.find_last_relay(handheld) for handheld, _ in radio.list_routes())
+        message_counts = dict(self._traffic)
         cells = [
-            CellCount(relay, [0, *route][-2], counts[relay])
+            CellCount(relay, counts[relay], message_counts.get(relay, 0))
             for role in (Role.GATEWAY, Role.RELAY)
             for relay in roster.list_short_addresses(role)
-            if (route := radio.list_route(relay))
+            if radio.list_route(relay)
         ]
-        self.record_messages(0, now_s)
-        message_count, self._message_count = self._message_count, 0
+        self._traffic.clear()
+        self._message_count = 0
         return TreeReport(
             clock.timebase_id,
             round(clock.get_mesh_time_s(now_s)),
-            min(round(self._load), 0xFFFF),
-            min(message_count, 0xFF),
+            min(round(self._get_load(now_s)), 0xFFFF),
             encode_timing(self._context.radio_parameters),
             cells[:_CELL_COUNT_MAX],
             self.create_link_report(radio),

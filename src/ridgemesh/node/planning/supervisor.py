@@ -12,6 +12,7 @@ from ridgemesh.core.ports import FREQUENCY_COUNT_MAX
 from ridgemesh.crypto.roster import Role, Roster
 from ridgemesh.node.health.replicator import list_collectors
 from ridgemesh.node.health.report import ADDRESS
+from ridgemesh.node.planning.advice import CellUse, find_advice
 from ridgemesh.node.planning.demand import DemandMonitor
 from ridgemesh.node.planning.messages import (
     NO_CELL,
@@ -29,7 +30,7 @@ from ridgemesh.radio.planning.costs import create_planner_settings
 from ridgemesh.radio.planning.planner import CellPlan, create_plan
 
 # For the relays to tell their handhelds, and for a revision also to deliver the shares.
-START_NOTICE_S, REVISION_NOTICE_S = 25, 120
+START_NOTICE_S, REVISION_NOTICE_S = 20, 120
 INTERFERENCE_MAX = 0.4  # Of `CellPlan`. Above it, cells carry less than contention.
 
 _TICK_S = 5.0
@@ -138,7 +139,7 @@ class PlanSupervisor:
         inputs = timebase_id, {(relay, relay == gateways[relay], relay in displaced) for relay in reported}
         if has_cells and not self._demand.is_needed:
             self.state, plan, self._review_due_s = "contention", None, now_s
-        elif not has_cells and self._is_survey_incomplete(gateways, now_s):
+        elif self._is_survey_incomplete(gateways, has_cells, now_s):
             self.state, self._review_due_s = "surveying", now_s
             return
         elif now_s >= self._review_due_s or inputs != self._reviewed_inputs:
@@ -162,9 +163,11 @@ class PlanSupervisor:
             self._settled_s = now_s + notice_s + _SETTLING_S
             self._retries.clear()
 
-    def _is_survey_incomplete(self, gateways: dict[int, int], now_s: float) -> bool:
+    def _is_survey_incomplete(self, gateways: dict[int, int], has_cells: bool, now_s: float) -> bool:
         """Overload can silence a relay for good. One that is silent without it may be unable to retune."""
         unreported = gateways.keys() - self._table.links.keys()
+        if has_cells:  # A successor's first plan must not omit the relays that only its predecessor knew.
+            return bool(unreported) and not self.shares and now_s < self._standby_end_s + _SURVEY_TIMEOUT_S
         return bool(unreported) and (
             now_s < self._demand.idle_s + _SURVEY_TIMEOUT_S
             or len(unreported) > _UNREPORTED_SHARE_MAX * len(gateways)
@@ -247,18 +250,23 @@ class PlanSupervisor:
 
     def describe_cells(self, now_s: float) -> dict[str | None, dict[str, Any]]:
         """Return each reachable relay's cell by call sign. Only the planner knows the planned peak."""
-        cells = {}
-        for relay in self._table.list_gateways(now_s).keys() & self._table.links.keys():
+        cells, uses = {}, {}
+        sizes = self._table.estimate_cell_sizes(self._table.list_gateways(now_s).keys() & self._table.links)
+        for relay, size in sizes.items():
             report, share = self._table.links[relay], self.shares.get(relay)
-            cells[self._roster.get_call_sign(relay)] = {
+            share = None if share is None or share.is_withdrawal else share
+            if report.utilization is not None:
+                uses[relay] = CellUse(report.parent, size, report.utilization)
+            elif share:
+                uses[relay] = CellUse(share.parent, size, share.utilization)
+            cells[relay] = {
                 "mode": "contention" if report.utilization is None else "cell",
                 "frequency": None if report.frequency == NO_CELL else report.frequency,
                 "utilization": None if report.utilization is None else round(report.utilization, 2),
-                "planned_utilization": round(share.utilization, 2)
-                if share and not share.is_withdrawal
-                else None,
+                "planned_utilization": round(share.utilization, 2) if share else None,
             }
-        return cells
+        advice, get_call_sign = find_advice(uses), self._roster.get_call_sign
+        return {get_call_sign(relay): cell | {"advice": advice.get(relay)} for relay, cell in cells.items()}
 
 
 def _select_changed_trees(

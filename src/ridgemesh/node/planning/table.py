@@ -2,7 +2,7 @@
 
 import math
 from collections import Counter
-from collections.abc import Mapping
+from collections.abc import Collection, Mapping
 from typing import NamedTuple
 
 from ridgemesh.crypto.roster import Roster
@@ -26,10 +26,11 @@ _COUNT_RETENTION = 0.95  # At each report. After a restart, a gateway needs minu
 _RECOVERY_S = 600.0  # After a relay's return, its links may still be out of use for this long.
 _SUSPICION_S = 1800.0
 _SURGE_MEMORY_S = 15.0
+_TRAFFIC_MEMORY_S = 900.0
 
 
 class _Sighting(NamedTuple):
-    cell: CellCount
+    handheld_count: int
     gateway: int
     seen_s: float
 
@@ -44,7 +45,8 @@ class SurveyTable:
         self._sightings: dict[int, _Sighting] = {}  # By relay.
         self._returned_s: dict[int, float] = {}  # From a restart, an absence or an outage of the uplink.
         self._abandoned_s: dict[tuple[int, int], float] = {}  # By child and planned parent.
-        self._surge_count, self._surge_updated_s = 0.0, -math.inf
+        self._surge_count, self._updated_s = 0.0, -math.inf
+        self._message_counts: dict[int, float] = {}  # By relay. Both decay from `_updated_s`.
 
     def receive_message(self, gateway: int, message: bytes, now_s: float) -> None:
         """`message` is the reporter's short address and its report. May raise `MalformedPacketError`."""
@@ -57,7 +59,7 @@ class SurveyTable:
             report = tree.links
         else:
             report, previous = parse_link_report(data), self._sightings.get(reporter)
-            self._record_sighting(previous.cell if previous else CellCount(reporter, 0, 0), gateway, now_s)
+            self._record_sighting(reporter, previous.handheld_count if previous else 0, gateway, now_s)
         if not report.version:
             self._returned_s[reporter] = now_s
         levels_db = self.links[reporter].levels_db if reporter in self.links else {}
@@ -66,24 +68,32 @@ class SurveyTable:
 
     def _record_tree(self, gateway: int, tree: TreeReport, now_s: float) -> None:
         listed = {cell.relay for cell in self._trees[gateway][0].cells} if gateway in self._trees else set()
-        if gateway in self._trees and self.links[gateway].utilization is None:
-            self._surge_count, self._surge_updated_s = self.get_surge_count(now_s) + tree.message_count, now_s
+        if gateway in self._trees:
+            self._record_traffic(tree.cells, self.links[gateway].utilization is None, now_s)
         self._trees[gateway] = tree, now_s
-        for cell in tree.cells:
-            if cell.relay in listed and self._is_served_elsewhere(cell.relay, gateway, now_s):
+        for relay, handheld_count, _ in tree.cells:
+            if relay in listed and self._is_served_elsewhere(relay, gateway, now_s):
                 continue
-            if previous := self._sightings.get(cell.relay):
-                count = max(cell.handheld_count, int(_COUNT_RETENTION * previous.cell.handheld_count))
-                cell = cell._replace(handheld_count=count)
-            self._record_sighting(cell, gateway, now_s)
+            previous = self._sightings.get(relay)
+            retained_count = int(_COUNT_RETENTION * previous.handheld_count) if previous else 0
+            self._record_sighting(relay, max(handheld_count, retained_count), gateway, now_s)
 
-    def _record_sighting(self, cell: CellCount, gateway: int, now_s: float) -> None:
-        previous = self._sightings.get(cell.relay)
+    def _record_traffic(self, cells: list[CellCount], is_in_contention: bool, now_s: float) -> None:
+        message_count = sum(cell.message_count for cell in cells)
+        self._surge_count = self.get_surge_count(now_s) + message_count * is_in_contention
+        retention = math.exp((self._updated_s - now_s) / _TRAFFIC_MEMORY_S)
+        self._message_counts = {relay: retention * count for relay, count in self._message_counts.items()}
+        for relay, _, message_count in cells:
+            self._message_counts[relay] = self._message_counts.get(relay, 0) + message_count
+        self._updated_s = now_s
+
+    def _record_sighting(self, relay: int, handheld_count: int, gateway: int, now_s: float) -> None:
+        previous = self._sightings.get(relay)
         if previous and (
-            now_s > previous.seen_s + _ABSENCE_TIMEOUT_S or cell.relay == gateway != previous.gateway
+            now_s > previous.seen_s + _ABSENCE_TIMEOUT_S or relay == gateway != previous.gateway
         ):
-            self._returned_s[cell.relay] = now_s
-        self._sightings[cell.relay] = _Sighting(cell, gateway, now_s)
+            self._returned_s[relay] = now_s
+        self._sightings[relay] = _Sighting(handheld_count, gateway, now_s)
 
     def _is_relay(self, address: int) -> bool:
         return self._roster.get_role(address) in ROUTER_ROLES
@@ -113,7 +123,7 @@ class SurveyTable:
 
     def get_surge_count(self, now_s: float) -> float:
         """Return the messages that contention has delivered lately, weighted by their age."""
-        return self._surge_count * math.exp((self._surge_updated_s - now_s) / _SURGE_MEMORY_S)
+        return self._surge_count * math.exp((self._updated_s - now_s) / _SURGE_MEMORY_S)
 
     def get_timing(self, now_s: float) -> bytes:
         """Return the modem timing of most gateways. One must have reported lately."""
@@ -131,13 +141,8 @@ class SurveyTable:
         """Return the relays that have left the parent in their share. The `shares` must be in force."""
         displaced = set()
         for relay in self.list_gateways(now_s).keys() & shares.keys():
-            share, parent = shares[relay], self._sightings[relay].cell.parent
-            if (
-                share.version == self.links[relay].version
-                and self.links[relay].utilization is not None
-                and share.parent
-                and parent not in (0, share.parent)
-            ):
+            share, report = shares[relay], self.links[relay]
+            if share.version == report.version and share.parent and report.is_displaced:
                 displaced.add(relay)
                 self._abandoned_s[relay, share.parent] = now_s
         return displaced
@@ -157,20 +162,28 @@ class SurveyTable:
             }
             for relay in gateways
         }
-        cells = [self._sightings[relay].cell for relay in gateways]
-        for relay, parent, _ in cells:  # A link in use works both ways, even if the parent's report is older.
+        for relay in gateways:  # A link in use works both ways, even if the parent's report is older.
+            parent = self.links[relay].parent
             if parent in levels_db[relay]:
                 levels_db[parent].setdefault(relay, levels_db[relay][parent])
         return Survey(
             roots=frozenset(relay for relay, gateway in gateways.items() if relay == gateway),
             relay_levels_db=levels_db,
-            handheld_levels_db=estimate_handheld_levels(
-                levels_db, {relay: count for relay, _, count in cells}
-            ),
+            handheld_levels_db=estimate_handheld_levels(levels_db, self.estimate_cell_sizes(gateways)),
             failed_links=frozenset(
                 frozenset(ends) for ends in self._abandoned_s if self._is_link_suspect(*ends, now_s)
             ),
         )
+
+    def estimate_cell_sizes(self, relays: Collection[int]) -> dict[int, int]:
+        """Return the number of average handhelds that would load each cell as its own do.
+
+        A few send much more than the others, so the counts matter only until there are as many messages.
+        """
+        counts = {relay: self._sightings[relay].handheld_count for relay in relays}
+        weights = {relay: count + self._message_counts.get(relay, 0) for relay, count in counts.items()}
+        scale = sum(counts.values()) / max(sum(weights.values()), 1)
+        return {relay: round(scale * weight) for relay, weight in weights.items()}
 
     def has_cells(self, now_s: float) -> bool:
         return any(tree.links.utilization is not None for tree, _ in self._list_trees(now_s))
@@ -180,9 +193,7 @@ class SurveyTable:
         frequencies = {
             relay: report.frequency for relay, report in self.links.items() if report.frequency != NO_CELL
         }
-        parents = {
-            relay: self._sightings[relay].cell.parent for relay in frequencies.keys() & self._sightings
-        }
+        parents = {relay: self.links[relay].parent for relay in frequencies}
         for relay, share in shares.items():
             if not share.is_withdrawal:
                 parents[relay], frequencies[relay] = share.parent, share.frequency

@@ -31,6 +31,10 @@ const REMEDIES = {
   add_uplink: (callSign) => `Give ${callSign} an uplink.`,
   add_gateway: (callSign) => `Add a gateway among the teams around ${callSign}, or use more frequencies.`,
 };
+const CELL_ADVICE = {
+  add_relay: "another relay among its handhelds would help most",
+  add_uplink: "an uplink here would help most",
+};
 const TRACE_STATES = {
   pending: ["neutral", "Waiting"],
   answered: ["success", "Answered"],
@@ -89,6 +93,16 @@ function describeRadio({ report, links }) {
   ].filter(Boolean);
 }
 
+function describeCell({ mode, frequency, utilization, planned_utilization: plannedUtilization, advice }) {
+  const formatShare = (share) => `${Math.round(100 * share)}%`;
+  const parts =
+    mode === "cell"
+      ? [`Cell on frequency ${frequency}`, `${formatShare(utilization)} busy`]
+      : ["Shared frequency", frequency !== null && `frequency ${frequency} on standby`];
+  parts.push(plannedUtilization !== null && `${formatShare(plannedUtilization)} at the planned peak`);
+  return [...parts, CELL_ADVICE[advice]].filter(Boolean).join(" · ");
+}
+
 function describeRouter(record, nowS) {
   const { call_sign: callSign, role, state, silent_s: silentS, report, links, location } = record;
   const position = report?.parent ? `${role} behind ${report.parent}` : role;
@@ -101,6 +115,7 @@ function describeRouter(record, nowS) {
     );
   }
   if (record.remedy) lines.push(`Overloaded ${report.overload_percent}% of the time. ${formatRemedy(record)}`);
+  if (record.cell) lines.push(describeCell(record.cell));
   lines.push(...describeRadio(record));
   const isDown = ["silent", "no_modem", "receiver_failed"].includes(state);
   return { callSign, role, lines, links, location, parent: report?.parent, isDown, ...STATES[state] };

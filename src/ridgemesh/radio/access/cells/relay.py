@@ -52,6 +52,18 @@ class RelayCellAccess(SwitchingAccess):
         return self._mode is AccessMode.CELL
 
     @property
+    def is_displaced(self) -> bool:
+        """Whether it has joined another cell than that of its planned parent."""
+        plan = self._get_due_plan()
+        return self.is_in_cell and plan is not None and self._schedule.visitor.parent not in (0, plan.parent)
+
+    def can_hear(self, relay: int) -> bool:
+        """In cells, a relay hears only its parent and children. A planned child counts even if absent."""
+        plan = self._get_due_plan()
+        is_planned = plan is not None and any(visit.child == relay for visit in plan.children)
+        return not self.is_in_cell or is_planned or self._schedule.is_linked(relay)
+
+    @property
     def utilization(self) -> float:
         return self._station.load.utilization
 
@@ -199,6 +211,13 @@ class RelayCellAccess(SwitchingAccess):
             frequencies += [plan.backup_frequency] * bool(plan.backup_parent)
         return frequencies
 
+    def _list_search_frequencies(self, now_s: float) -> list[int]:
+        """On standby, congestion explains a silent parent more often than a missed start does."""
+        plan = self._get_due_plan()
+        if plan and plan.is_standby and plan.parent and self._station.router.has_uplink:
+            return [plan.parent_frequency]
+        return super()._list_search_frequencies(now_s)
+
     def _start_search(self, now_s: float) -> None:
         self._failed_parent = 0
         if self._mode is AccessMode.CELL:
@@ -215,7 +234,10 @@ class RelayCellAccess(SwitchingAccess):
             plan = RelayPlan(0, 0, frequency, _UNPLANNED_PERIOD_S)
         deadline_s = plan.appointment.deadline_s if plan.appointment and parent == plan.parent else 0.0
         if parent != plan.parent:
-            plan = plan._replace(parent=parent, path_cost=header.price + _UNPLANNED_PATH_COST)
+            children = tuple(visit for visit in plan.children if visit.child != parent)
+            plan = plan._replace(
+                parent=parent, children=children, path_cost=header.price + _UNPLANNED_PATH_COST
+            )
         self._start_plan(plan, now_s, now_s)
         self._schedule.visitor.join_parent(parent, header.frequency, deadline_s, now_s)
 

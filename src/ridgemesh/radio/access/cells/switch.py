@@ -14,7 +14,7 @@ from ridgemesh.radio.access.contention import ContentionAccess
 from ridgemesh.radio.access.interface import RadioParts
 from ridgemesh.radio.clock import compute_time_scale
 from ridgemesh.radio.link.estimator import Neighbor
-from ridgemesh.radio.wire.cell_headers import ResponseHeader
+from ridgemesh.radio.wire.cell_headers import CellHeader, PollHeader, ResponseHeader
 from ridgemesh.radio.wire.frame import (
     Frame,
     get_standalone_sender,
@@ -31,6 +31,7 @@ _CONTENTION_FRAME_TIMEOUT_S = 20.0
 _DWELL_S = 8.0  # On each frequency of a search.
 _SOLICITATION_TIMEOUT_S = 45.0
 _SOLICITATION_COUNT = 4
+_SOLICITATION_MARGIN_DB = 4.0  # At the start of a search.
 _UPDATE_TIMEOUT_S = 900.0
 # The interval between searches grows, because a district without cells needs all nodes on frequency 0.
 SEARCH_INTERVAL_MIN_S = 45.0
@@ -115,13 +116,15 @@ class SwitchingAccess(ABC):
     def _start_search(self, now_s: float) -> None:
         if self._mode is AccessMode.CELL:
             self._contention_start_s = now_s + _DWELL_S
+        self._search_frequencies, self._search_start_s = bytes(self._list_search_frequencies(now_s)), now_s
+        self._continue_search(now_s)
+
+    def _list_search_frequencies(self, now_s: float) -> list[int]:
         context = self._parts.context
         count = context.parameters.frequency_count
-        frequencies = order_frequencies(
+        return order_frequencies(
             self._list_likely_frequencies(now_s), context.random.sample(range(count), count)
         )
-        self._search_frequencies, self._search_start_s = bytes(frequencies), now_s
-        self._continue_search(now_s)
 
     def _continue_search(self, now_s: float) -> None:
         if self._search_frequencies:
@@ -147,6 +150,10 @@ class SwitchingAccess(ABC):
 
     def receive_bytes(self, data: bytes, margin_db: float | None, now_s: float) -> Frame | None:
         is_update = bool(data) and is_update_frame(data)
+        if (
+            self._modem.frequency and self._mode is not AccessMode.CELL
+        ):  # Its sender is no parent in contention.
+            self._contention_start_s = max(self._contention_start_s, now_s + 1)
         if is_update and self._mode is AccessMode.SOLICITATION:  # This node may lack the key, not the time.
             self._search_due_s = min(
                 now_s + _SOLICITATION_TIMEOUT_S, self._search_start_s + _UPDATE_TIMEOUT_S
@@ -160,13 +167,16 @@ class SwitchingAccess(ABC):
         frame = self._parts.transceiver.receive_frame(data, margin_db, now_s)
         if frame is None and self._mode is AccessMode.SEARCH and is_scheduled_frame(data):
             with suppress(MalformedPacketError):
-                self._solicit_time(parse_frame(data), now_s)
+                self._solicit_time(parse_frame(data), margin_db, now_s)
         return frame if frame and frame.update is None else None
 
-    def _solicit_time(self, frame: Frame, now_s: float) -> None:
+    def _solicit_time(self, frame: Frame, margin_db: float | None, now_s: float) -> None:
         """`frame` may be forged, which only delays the search. A node lacks the time after a boot."""
+        is_selective = now_s < self._search_start_s + _SOLICITATION_TIMEOUT_S
         if (
-            frame.advertisement
+            isinstance(frame.header, CellHeader | PollHeader)  # The sender of any other may only be visiting.
+            and (margin_db is None or margin_db >= _SOLICITATION_MARGIN_DB or not is_selective)
+            and frame.advertisement
             and frame.advertisement.has_uplink
             and self._parts.context.is_relay(frame.sender)
         ):
