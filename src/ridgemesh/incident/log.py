@@ -66,6 +66,7 @@ _COPY_COUNT_MAX = 16  # In one entry, which then fills about three packets.
 _READ_ROW_COUNT_MAX = 250
 _CONTACT_INTERVAL_S = 60  # The incident log gets at most one contact of a member in this time.
 _CONTACT_RESOLUTION_S = 5  # Coordinators that hear the same packet then mostly log the same entry.
+_VERSION_TOLERANCE_S = 5.0  # A greater difference means a wrong clock, so both versions are published.
 
 _Message = InboxMessage | OutboxMessage
 
@@ -83,6 +84,8 @@ class IncidentLog:
         self.unreplicated_keys: list[bytes] = []  # The replica takes them, and awaits their second disk.
         # The messages that have a logged proof for whose key this node needs a newer roster.
         self.unverifiable_ids: set[bytes] = set()
+        # The rows that no stream takes before their deadline, because an owner's version may replace them.
+        self.provisional_rows: dict[bytes, tuple[int, float]] = {}  # The row id and the deadline, by key.
         self._store = store
         self._roster = roster
         self._own_address = own_address
@@ -136,6 +139,10 @@ class IncidentLog:
 
     def request_replica(self, message_id: bytes) -> None:
         self.unreplicated_keys.append(compute_message_key(message_id))
+
+    def mark_provisional(self, after_row_id: int, deadline_s: float) -> None:
+        for row in log_rows.list_rows(self._store, after_row_id, self.read_head().row_id):
+            self.provisional_rows[row.key] = row.row_id, deadline_s
 
     def append_order(self, message_id: bytes, key: int, fix_key: int) -> None:
         self.append_entry(OrderEntry(message_id, key, fix_key))
@@ -266,6 +273,14 @@ class IncidentLog:
         own_entry, message_id = self.find_message_entry(key), entry.copies[0][0]
         if own_entry is None or own_entry.saved_at_s == entry.saved_at_s:
             return
+        is_similar = abs(entry.saved_at_s - own_entry.saved_at_s) < _VERSION_TOLERANCE_S
+        if key in self.provisional_rows and is_similar:
+            message = log_rows.find_logged_reception(self._store, message_id)
+            if message and message.received_at_s == own_entry.saved_at_s:
+                log_rows.replace_body(self._store, key, entry.encode())
+                self._set_reception_time(message, entry.saved_at_s)
+                del self.provisional_rows[key]
+                return
         self._apply_reception(ReceptionEntry(message_id, entry.saved_at_s))
         # An author that is being refilled can get a recipient's version before its own.
         if entry.expiry_s and (sent := self._store.get_outbox_message(message_id)) and sent.author:
@@ -288,6 +303,9 @@ class IncidentLog:
         time_s = received_at_s
         if message.is_to_command:
             time_s = _select_nearest_time_s((time_s, message.received_at_s), message.created_at_s)
+        self._set_reception_time(message, time_s)
+
+    def _set_reception_time(self, message: InboxMessage, time_s: float) -> None:
         if time_s != message.received_at_s:
             offset_s = message.clock_offset_s + time_s - message.received_at_s
             self._store.update_inbox_message(message.row_id, received_at_s=time_s, clock_offset_s=offset_s)

@@ -43,6 +43,7 @@ _BUSY_RETRY_DELAY_S = 1
 # A commit waits until nothing has arrived for the first time, or for at most the second. Overload then queues
 # here, where it can be refused, and not in the socket, where results and emergencies would wait behind it.
 _QUIET_TIME_S, _GATHERING_TIME_S_MAX = 0.002, 0.05
+_OWNER_PUSH_TIMEOUT_S = 3.0  # A recipient of an emergency's copy then publishes its own version.
 _PROOF_LIFETIME_S = 60.0  # Its sender then retries anyway.
 _PROOF_COUNT_MAX = 2  # Of one message. A sender that asks again may not accept this coordinator's signature.
 
@@ -158,7 +159,8 @@ class CommandTransport(MemberTransport):
         if not is_envelope or key in self._delivery_ids:
             super()._receive_delivery(sender, delivery, now_s)
         elif len(self._requests) < _QUEUED_COUNT_MAX or packet.is_emergency or key in self._requests:
-            self._requests.setdefault(key, _Request(sender, delivery))
+            if key not in self._requests or not delivery.flags & DeliveryFlag.COPY:
+                self._requests[key] = _Request(sender, delivery)
         else:
             result = DeliveryResult(delivery.delivery_id, COMMAND_ADDRESS, Result.BUSY, _BUSY_RETRY_DELAY_S)
             self._channel.send_message(sender, MessageType.DELIVERY_RESULT, result.encode(), now_s)
@@ -193,15 +195,25 @@ class CommandTransport(MemberTransport):
 
     def _handle_request(self, request: _Request, now_s: float) -> None:
         rejected_count = self._messenger.rejected_count
+        is_copy = request.delivery.flags & DeliveryFlag.COPY
+        last_row_id = self._log.read_head().row_id if is_copy else 0
         self._request, self._log.unreplicated_keys = request, request.keys
         self._receive_packet(request.delivery.packet, now_s)
         request.is_rejected = self._messenger.rejected_count != rejected_count
-        if self._channel.roster.get_role(request.gateway) is not Role.GATEWAY:
-            request.keys.clear()  # Its author is a coordinator, and has logged it.
+        if is_copy:
+            delay_s = _OWNER_PUSH_TIMEOUT_S + 2 * self._replica.get_round_trip_s()
+            self._log.mark_provisional(last_row_id, now_s + delay_s)
+        if is_copy or self._channel.roster.get_role(request.gateway) is not Role.GATEWAY:
+            request.keys.clear()  # Its owner, or its author, is another coordinator and has logged it.
 
     def _answer_request(self, request: _Request, is_state: bool, now_s: float) -> None:
         gateway, delivery = request.gateway, request.delivery
         self.dispatcher.record_serving_gateway(delivery.packet.source, gateway)
+        if delivery.flags & DeliveryFlag.COPY:  # It gets no result, so that its retry gets an answer.
+            # A sender gets few rejections, so this may be its only one.
+            for packet in request.replies if request.is_rejected else ():
+                self.dispatcher.schedule_delivery(self._create_reply(delivery, packet, True, now_s))
+            return
         insert_bounded(self._delivery_ids, (gateway, delivery.delivery_id), None, DELIVERY_ID_COUNT_MAX)
         is_doubtful = request.is_rejected
         for key in request.keys:
@@ -214,9 +226,7 @@ class CommandTransport(MemberTransport):
         self._channel.send_message(gateway, MessageType.DELIVERY_RESULT, content, now_s)
         is_competing = is_doubtful or not is_sole_recipient
         for packet in request.replies:
-            due_s = now_s + (self._random.uniform(0, _COMPETING_REPLY_DELAY_S_MAX) if is_competing else 0)
-            delivery_id = delivery.delivery_id ^ packet.kind  # A fragment status must not displace a proof.
-            reply = PendingDelivery(due_s, delivery_id, 0, DeliveryFlag.ALTERNATIVE, packet)
+            reply = self._create_reply(delivery, packet, is_competing, now_s)
             is_proof = packet.kind in (PacketKind.PROOF, PacketKind.BUNDLE) and request.keys
             if is_proof and (sequence := self._replica.streams.get_own_sequence(request.keys[0])):
                 self._send_proof(
@@ -224,6 +234,13 @@ class CommandTransport(MemberTransport):
                 )
             else:
                 self.dispatcher.schedule_delivery(reply)
+
+    def _create_reply(
+        self, request: Delivery, packet: Packet, is_competing: bool, now_s: float
+    ) -> PendingDelivery:
+        due_s = now_s + (self._random.uniform(0, _COMPETING_REPLY_DELAY_S_MAX) if is_competing else 0)
+        delivery_id = request.delivery_id ^ packet.kind  # A fragment status must not displace a proof.
+        return PendingDelivery(due_s, delivery_id, 0, DeliveryFlag.ALTERNATIVE, packet)
 
     def _send_proof(self, proof: _Proof, now_s: float) -> None:
         writer, delivery = self._replica.writer, proof.delivery

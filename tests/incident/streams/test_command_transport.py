@@ -46,6 +46,23 @@ def test_one_coordinator_handles_a_text_and_all_show_it_but_all_handle_an_sos():
     simulation.advance_time(3)
     alerts = [SosService(node.node.messenger).list_alerts() for node in simulation.coordinators]
     assert len({alert.message.received_at_s for (alert,) in alerts}) == 1
+    simulation.advance_time(30)
+    assert sum(node.node.replica.streams.own_end - 1 for node in simulation.coordinators) == 2
+
+
+def test_sos_whose_owner_answers_and_publishes_nothing_is_shown_and_published_by_the_others():
+    simulation = create_command_district(4)
+    *coordinators, absent = simulation.coordinators
+    handheld = simulation.handhelds[0]
+    simulation.crash_node(absent)
+    simulation.advance_time(100)
+    owner = get_prover(simulation, handheld, deliver_message(simulation, handheld, "Starting"))
+    with patch.object(owner.node.replica.publisher, "schedule_push"):
+        raise_alert(simulation, handheld)
+    stop_nodes(simulation, owner, handheld, *simulation.gateways)
+    assert all(SosService(node.node.messenger).list_alerts() for node in coordinators if node.node)
+    start_coordinator(simulation, absent)
+    simulation.wait_until(SosService(absent.node.messenger).list_alerts, 5)
 
 
 @TEXTS

@@ -200,6 +200,10 @@ class Dispatcher:
             channel.own_short_address, pending.delivery_id, flags, 0, pending.packet, pending.record
         )
         channel.send_to_members(recipients, MessageType.DELIVERY, delivery.encode(), now_s)
+        if destination == COMMAND_ADDRESS and pending.packet.is_emergency:
+            others = [c for c in channel.roster.list_short_addresses(Role.COORDINATOR) if c not in recipients]
+            copy = delivery._replace(flags=DeliveryFlag.COPY)
+            channel.send_to_members(others, MessageType.DELIVERY, copy.encode(), now_s)
         pending.due_s = now_s + timeout_s
         pending.attempt_count += 1
         pending.flags |= DeliveryFlag.SEARCH
@@ -209,9 +213,10 @@ class Dispatcher:
     ) -> tuple[list[int], float]:
         """Return the recipients of an attempt to reach `command`, and the least timeout for them."""
         everyone, packet = self._channel.roster.list_short_addresses(Role.COORDINATOR), pending.packet
-        if packet.is_emergency:
-            return everyone, 0
-        if pending.attempt_count >= _OWNER_ATTEMPT_COUNT and (responsive := owners.list_owners(now_s)):
+        responsive = owners.list_owners(now_s)
+        if packet.is_emergency and (pending.attempt_count or not responsive):
+            return responsive if responsive and pending.attempt_count < _OWNER_ATTEMPT_COUNT else everyone, 0
+        if pending.attempt_count >= _OWNER_ATTEMPT_COUNT and responsive:
             return responsive, 0
         owner = owners.select_owner(packet.source, pending.delivery_id, now_s)
         return ([owner[0]], owner[1]) if owner else (everyone, 0)

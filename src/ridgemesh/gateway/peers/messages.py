@@ -27,6 +27,7 @@ _OBSERVATIONS_PER_MESSAGE = 64  # Keeps a message within the backbone's MTU.
 
 
 class DeliveryFlag(IntFlag):
+    COPY = 1  # Of an emergency for command. Its recipient shows it, and leaves the answer to the owner.
     ALTERNATIVE = 2  # One of several coordinators' replies to a message for command. They share one id.
     SEARCH = 4  # Every gateway gets it, so one that cannot deliver it sends no result.
     NO_FORWARDING = 8

@@ -168,6 +168,7 @@ class StreamReplica:
             max(self._active_at_s, self._numbering_retry_s) if has_changed else math.inf,
             self._reply_deadline_s,
             self._adoption_due_s,
+            *(deadline_s for _, deadline_s in self._log.provisional_rows.values()),
             self._maintenance_due_s,
             self.publisher.timer_s,
             self.follower.timer_s,
@@ -184,6 +185,9 @@ class StreamReplica:
         if now_s >= self._reply_deadline_s:
             self._awaited_peers.clear()
             self._reply_deadline_s = math.inf
+        for key in [key for key, (_, due_s) in self._log.provisional_rows.items() if now_s >= due_s]:
+            del self._log.provisional_rows[key]
+            self._change_counts = -1, -1  # The row needs a number now.
         self._number_rows(now_s)
         if now_s >= self._maintenance_due_s:
             self._maintenance_due_s = now_s + HEARTBEAT_INTERVAL_S

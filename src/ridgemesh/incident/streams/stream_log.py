@@ -101,7 +101,13 @@ class StreamLog:
         Call it at most once in a transaction.
         """
         head_row_id = self._log.read_head().row_id
-        gaps = self._numbered_rows.list_gaps(self._first_new_row_id, head_row_id + 1)
+        repeated_keys, provisional_rows = dict.fromkeys(repeated_keys), self._log.provisional_rows
+        for key in repeated_keys.keys() & provisional_rows.keys():
+            del provisional_rows[key]
+        excluded = RangeSet(self._numbered_rows.bounds) if provisional_rows else self._numbered_rows
+        for row_id, _ in provisional_rows.values():
+            excluded.add_range(row_id, row_id + 1)
+        gaps = excluded.list_gaps(self._first_new_row_id, head_row_id + 1)
         if includes_old_rows:
             old_gaps, free_count = (
                 self._numbered_rows.list_gaps(1, self._first_new_row_id),
@@ -113,7 +119,7 @@ class StreamLog:
                     free_count -= end - start
         rows = [row for start, end in gaps for row in log_rows.list_rows(self._store, start - 1, end - 1)]
         new_keys = {row.key for row in rows}
-        keys = [key for key in dict.fromkeys(repeated_keys) if key not in new_keys]
+        keys = [key for key in repeated_keys if key not in new_keys]
         rows += log_rows.find_rows(self._store, [key for key in keys if key not in self._recent_sequences])
         if not (rows or gaps):
             return

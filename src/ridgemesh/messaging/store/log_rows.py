@@ -32,6 +32,12 @@ def add_row(store: MessageStore, row: LogRow) -> bool:
     return store.count_changed_rows() > 0
 
 
+def replace_body(store: MessageStore, key: bytes, body: bytes) -> None:
+    store.execute_statement(
+        "UPDATE incident_log SET body = ?, checksum = ? WHERE key = ?", body, crc32(body), key
+    )
+
+
 def is_archived(store: MessageStore, key: bytes) -> bool:
     return bool(store.execute_statement("SELECT 1 FROM incident_log WHERE key = ? AND body = x''", key))
 
