@@ -7,6 +7,7 @@ import click
 
 from ridgemesh.cli.node_options import node_option
 from ridgemesh.core.errors import InputError, StorageError
+from ridgemesh.crypto.certified_roster import CertifiedRoster
 from ridgemesh.crypto.roster import Roster
 from ridgemesh.crypto.roster_changes import get_update
 from ridgemesh.daemon.client import NodeClient, NodeUnavailableError
@@ -50,6 +51,16 @@ def _undo_conflicting_changes(client: NodeClient, roster: Roster, update_path: P
     )
 
 
+def _report_publication(client: NodeClient, description: str) -> None:
+    status = client.get_status()["membership"]
+    if not status.get("is_saved", True):
+        raise StorageError(
+            f"the node uses and passes on {description}, but a restart would discard them: "
+            f"{status['last_update_error']}; free some space, or also publish on another node"
+        )
+    click.echo(f"The node has {description}, and passes them on.")
+
+
 @click.command("publish")
 @click.argument("update_path", metavar="UPDATE_FILE", type=click.Path(path_type=Path))
 @node_option
@@ -64,6 +75,12 @@ def command(update_path: Path, directory: Path) -> None:
     if membership is None or membership.roster.authority_public_key != roster.authority_public_key:
         raise InputError(f"the node in {directory} is not a member of the district of {update_path}")
     node_roster = membership.roster
+    if update_file.snapshot or (isinstance(node_roster, CertifiedRoster) and node_roster.statements.current):
+        from ridgemesh.cli.publish_certificates import publish_certificates
+
+        if description := publish_certificates(update_path, update_file, node):
+            _report_publication(NodeClient(directory), description)
+        return
     if node_roster.number > roster.number and is_included(roster, node_roster):
         raise InputError(f"{update_path} has roster {roster.number}, but the node has {node_roster.number}")
     common_roster = find_common_roster(node_roster, roster)
@@ -94,10 +111,4 @@ def command(update_path: Path, directory: Path) -> None:
         _apply_update(client, roster, number)
     with suppress(StorageError):  # The key is in force anyway, and `is_saved` reports the failure.
         client.apply_membership_item("key", update_file.get_wrapped_grant(member.short_address))
-    status = client.get_status()["membership"]
-    if not status.get("is_saved", True):
-        raise StorageError(
-            f"the node uses and passes on {describe_roster(roster)}, but a restart would discard them: "
-            f"{status['last_update_error']}; free some space, or also publish on another node"
-        )
-    click.echo(f"The node has {describe_roster(roster)}, and passes them on.")
+    _report_publication(client, describe_roster(roster))

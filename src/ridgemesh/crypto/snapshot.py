@@ -7,11 +7,12 @@ import msgspec
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.crypto.certificate import CertificateError
 from ridgemesh.crypto.certified_roster import CertifiedRoster
+from ridgemesh.crypto.roster import Roster
 
 
 class Snapshot(msgspec.Struct, frozen=True, array_like=True):
     head: bytes = b""
-    pages: tuple[bytes, ...] = ()  # Oldest first.
+    pages: tuple[bytes, ...] = ()  # Oldest first. A request of the API may leave some empty.
     certificates: tuple[bytes, ...] = ()
     delegations: tuple[bytes, ...] = ()
 
@@ -37,14 +38,16 @@ def export_snapshot(roster: CertifiedRoster, delegations: tuple[bytes, ...] = ()
 
 
 def import_statement(roster: CertifiedRoster, snapshot: Snapshot) -> None:
-    """Take the statement of `snapshot` if it is newer. Raise `MalformedPacketError` if it is damaged."""
+    """Take the statement of `snapshot` if it is newer, down to the first page that is omitted."""
     if snapshot.head:
         roster.receive_head(snapshot.head)
     statements = roster.statements
     while statements.pending and statements.pending.data == snapshot.head and statements.missing_page:
         index = statements.missing_page[0]
-        if not (index < len(snapshot.pages) and roster.receive_page(snapshot.pages[index])):
-            raise MalformedPacketError(f"page {index} of the statement is missing or damaged")
+        if index >= len(snapshot.pages) or not snapshot.pages[index]:
+            return
+        if not roster.receive_page(snapshot.pages[index]):
+            raise MalformedPacketError(f"page {index} of the statement is damaged")
 
 
 def import_snapshot(roster: CertifiedRoster, snapshot: Snapshot, is_strict: bool = True) -> None:
@@ -53,3 +56,12 @@ def import_snapshot(roster: CertifiedRoster, snapshot: Snapshot, is_strict: bool
     for data in snapshot.certificates:
         with suppress(*() if is_strict else (CertificateError,)):
             roster.store_certificate(data)
+
+
+def restore_roster(founding: Roster, snapshot: Snapshot) -> CertifiedRoster:
+    """Return the roster that `snapshot` was exported from, or raise `MalformedPacketError`."""
+    roster = CertifiedRoster(founding)
+    import_snapshot(roster, snapshot)
+    if roster.statements.pending:
+        raise MalformedPacketError("the statement lacks a page")
+    return roster

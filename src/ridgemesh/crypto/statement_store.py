@@ -11,9 +11,8 @@ from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.crypto.register import (
     ADDRESS_COUNT,
     COMMAND_KEY_SLOT,
-    HEAD_SLOT,
+    HEAD_SLOTS,
     PAGES,
-    PENDING_HEAD_SLOT,
     REVOCATION_EPOCHS,
     SINGLETONS,
     Register,
@@ -43,9 +42,16 @@ class StatementStore:
         self._authority_public_key = authority_public_key
         self._has_replaced_page = False
         self.revocation_epoch_max = max((item.key_epoch for item in self.list_revocations()), default=0)
-        for slot in HEAD_SLOT, PENDING_HEAD_SLOT:  # A power loss can have torn either, or any page.
-            with suppress(MalformedPacketError):
-                self.receive_head(register.read_slot(SINGLETONS, slot))
+        self._free_slot = HEAD_SLOTS[0]
+        heads = []
+        for slot in HEAD_SLOTS:
+            with suppress(MalformedPacketError):  # A power loss can have torn the newer one, or its pages.
+                heads.append(
+                    (verify_statement(register.read_slot(SINGLETONS, slot), authority_public_key), slot)
+                )
+        for statement, slot in sorted(heads, key=lambda item: item[0].number):
+            self._free_slot = slot
+            self.receive_head(statement.data)
 
     def get_revocation_epoch(self, short_address: int) -> int:
         """Return the first key epoch that the revoked holder of `short_address` does not get, or 0."""
@@ -84,7 +90,7 @@ class StatementStore:
         if statement.number <= self.number or statement == self.pending:
             return False
         self.pending = statement
-        self._register.write_slot(SINGLETONS, PENDING_HEAD_SLOT, data)
+        self._register.write_slot(SINGLETONS, self._free_slot, data)
         self._apply_entries(statement.entries)
         self._follow_pages(statement.page_count - 1, statement.page_hash)
         return True
@@ -114,7 +120,7 @@ class StatementStore:
         assert statement is not None
         self.current, self.pending, self.missing_page = statement, None, None
         self.number, self.key_epoch = statement.number, max(self.key_epoch, statement.key_epoch)
-        self._register.write_slot(SINGLETONS, HEAD_SLOT, statement.data)
+        self._free_slot = sum(HEAD_SLOTS) - self._free_slot
         self.has_forked = (
             previous is not None
             and statement.merge_number <= previous.number

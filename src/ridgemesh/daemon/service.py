@@ -231,6 +231,7 @@ class NodeService:
             uplink=self._uplink,
             flash=flash,
             log_flash=log_flash,
+            get_utc_s=time.time if config.role is Role.GATEWAY else float,
             custody_flash=custody_flash,
             read_presigned_announces=partial(read_presigned_announces, layout),
             endpoint=endpoint,

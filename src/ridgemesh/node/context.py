@@ -40,6 +40,7 @@ class NodeContext:
     uplink: UplinkPort | None = None  # gateway, coordinator, outsider
     flash: Flash | None = None  # gateway
     log_flash: Flash | None = None  # gateway
+    get_utc_s: Callable[[], float] = float  # gateway, whose uplink sets its clock. The default returns 0.
     custody_flash: Flash | None = None  # handheld, gateway; with `is_custody_enabled`
     read_presigned_announces: Callable[[int, int], bytes] | None = None  # gateway
     endpoint: EndpointPorts | None = None  # handheld, coordinator, outsider

@@ -28,6 +28,7 @@ from ridgemesh.crypto.roster_changes import (
     sign_command_key,
     sign_roster,
 )
+from ridgemesh.crypto.snapshot import Snapshot
 from ridgemesh.gateway.paths.announce_store import presign_announces
 from ridgemesh.node.config import NodeConfig
 from ridgemesh.node.config_file import parse_shared_config
@@ -42,6 +43,7 @@ from ridgemesh.node.files import (
 )
 from ridgemesh.node.key_files import format_key, read_key_file
 from ridgemesh.node.layout import NodeLayout
+from ridgemesh.node.membership import are_certificates_enabled
 from ridgemesh.node.names import normalize_name, resolve_address
 from ridgemesh.provisioning.airtime import check_duty_cycle
 from ridgemesh.provisioning.console_certificates import ConsoleAuthority
@@ -56,7 +58,7 @@ _KEY_KIND = "authority-private"
 
 
 @contextmanager
-def _convert_malformed_errors() -> Iterator[None]:
+def convert_malformed_errors() -> Iterator[None]:
     try:
         yield
     except MalformedPacketError as error:
@@ -69,6 +71,8 @@ class DistrictLayout:
         self.service_units = [directory / name for name in _UNIT_NAMES]
         self.authority_key = directory / "authority.key"
         self.roster = directory / "roster.bin"
+        self.certificates = directory / "certificates.bin"  # With the statement and the delegations.
+        self.copy_index = directory / "authority.copy"  # Only in a backup.
         self.settings = directory / "settings.toml"
         self.update_file = directory / "district.update"
         self.nodes_directory = directory / "nodes"
@@ -119,6 +123,42 @@ def _check_existing_member(member: Member, row: RosterRow, card_key: bytes | Non
         )
 
 
+def create_members(
+    roster: Roster, pending_members: Sequence[PendingMember]
+) -> tuple[list[Member], dict[Member, Identity]]:
+    """Return those of `pending_members` that `roster` lacks, and new identities for those without a card."""
+    active = {normalize_name(m.call_sign): m for m in roster if not m.is_revoked}
+    # A cell such as "-" is normalized to "", and is no team.
+    teams = {_normalize_team(member.team): member.team for member in active.values()} | {"": ""}
+    public_keys = {member.public_key for member in roster}
+    members: list[Member] = []
+    identities = {}
+    for row, card_key, _ in sorted(
+        pending_members, key=lambda pending_member: get_address_rank(pending_member.row.role)
+    ):
+        team = teams.setdefault(_normalize_team(row.team), row.team)
+        if existing := active.get(normalize_name(row.call_sign)):
+            _check_existing_member(existing, row._replace(team=team), card_key)
+            continue
+        if card_key in public_keys:
+            raise InputError(f"the key of {row.call_sign!r} is in use or revoked; create a new key and card")
+        identity = generate_identity(SystemRandom())
+        short_address = len(roster) + len(members) + 1
+        member = create_member(short_address, card_key or identity.public_key, row.role, row.call_sign, team)
+        members.append(member)
+        active[normalize_name(row.call_sign)] = member
+        public_keys.add(member.public_key)
+        if card_key is None:
+            identities[member] = identity
+    return members, identities
+
+
+def format_directory_name(member: Member) -> str:
+    """Return a name that is also a valid systemd instance name."""
+    ascii_name = unicodedata.normalize("NFKD", member.call_sign.casefold()).encode("ascii", "ignore").decode()
+    return "-".join(re.findall("[a-z0-9]+", ascii_name)) or member.role.name.lower()
+
+
 class District:
     """Each change is validated in full before anything is written."""
 
@@ -132,14 +172,19 @@ class District:
 
         An applicant's proof key is listed even if it is already a member.
         """
-        members, identities = self._create_members(pending_members)
+        members, identities = create_members(self.roster, pending_members)
         proof_keys = _collect_proof_keys([*self.roster, *members], pending_members, identities)
         if len(self.roster):
             roster = self._sign_changes(list(map(encode_addition, members)), proof_keys)
         else:
-            with _convert_malformed_errors():
+            with convert_malformed_errors():
                 data = sign_roster(self._authority, 1, members, proof_keys)
             roster = Roster(data, self._authority.public_key)
+        return self._commit_members(members, identities, roster)
+
+    def _commit_members(
+        self, members: Sequence[Member], identities: dict[Member, Identity], roster: Roster
+    ) -> list[tuple[Member, Path | None]]:
         roles = sorted({member.role for member in identities})
         configs = {role: self._read_config(role, roster) for role in roles}
         # A listed member's key must be on disk, and no node may have a roster that was not committed.
@@ -166,7 +211,7 @@ class District:
     def merge_roster(self, path: Path) -> MergeResult:
         """Take in the changes of a node's roster file that this directory lacks."""
         other = load_roster(path, self._authority.public_key)
-        with _convert_malformed_errors():
+        with convert_malformed_errors():
             result = merge_rosters(self._authority, self.roster, other)
         self._commit_roster(result.roster)
         return result
@@ -188,38 +233,6 @@ class District:
             raise InputError(f"address {name} is not in the roster")
         return member
 
-    def _create_members(
-        self, pending_members: Sequence[PendingMember]
-    ) -> tuple[list[Member], dict[Member, Identity]]:
-        active = {normalize_name(m.call_sign): m for m in self.roster if not m.is_revoked}
-        # A cell such as "-" is normalized to "", and is no team.
-        teams = {_normalize_team(member.team): member.team for member in active.values()} | {"": ""}
-        public_keys = {member.public_key for member in self.roster}
-        members: list[Member] = []
-        identities = {}
-        for row, card_key, _ in sorted(
-            pending_members, key=lambda pending_member: get_address_rank(pending_member.row.role)
-        ):
-            team = teams.setdefault(_normalize_team(row.team), row.team)
-            if existing := active.get(normalize_name(row.call_sign)):
-                _check_existing_member(existing, row._replace(team=team), card_key)
-                continue
-            if card_key in public_keys:
-                raise InputError(
-                    f"the key of {row.call_sign!r} is in use or revoked; create a new key and card"
-                )
-            identity = generate_identity(SystemRandom())
-            short_address = len(self.roster) + len(members) + 1
-            member = create_member(
-                short_address, card_key or identity.public_key, row.role, row.call_sign, team
-            )
-            members.append(member)
-            active[normalize_name(row.call_sign)] = member
-            public_keys.add(member.public_key)
-            if card_key is None:
-                identities[member] = identity
-        return members, identities
-
     def _read_config(self, role: Role, roster: Roster) -> NodeConfig:
         try:
             config = parse_shared_config(read_text_file(self.layout.settings), role)
@@ -231,7 +244,7 @@ class District:
 
     def _sign_changes(self, changes: Sequence[bytes], proof_keys: Sequence[ProofKey] = ()) -> Roster:
         roster = copy(self.roster)
-        with _convert_malformed_errors():
+        with convert_malformed_errors():
             for change in changes:
                 sign_change(roster, self._authority, change)
             for key in proof_keys:
@@ -241,12 +254,23 @@ class District:
         return roster
 
     def _commit_roster(self, roster: Roster) -> None:
-        with _convert_malformed_errors():  # A contact card can hold an invalid X25519 key.
-            update_file = encode_update_file(self._authority, roster)
-        for path, data in (self.layout.roster, bytes(roster)), (self.layout.update_file, update_file):
+        with convert_malformed_errors():  # A contact card can hold an invalid X25519 key.
+            contents = {
+                self.layout.roster: bytes(roster),
+                self.layout.certificates: self._encode_snapshot(),
+                self.layout.update_file: self._encode_update_file(roster),
+            }
+        for path in filter(contents.get, contents):
             with convert_storage_errors(f"write {path}"):
-                write_private_file(path, data)
+                write_private_file(path, contents[path])
         self.roster = roster
+
+    def _encode_snapshot(self) -> bytes:
+        """An empty one makes a new district and its nodes use certificates."""
+        return Snapshot().encode() if are_certificates_enabled() else b""
+
+    def _encode_update_file(self, roster: Roster) -> bytes:
+        return encode_update_file(self._authority, roster)
 
     def _write_nodes(
         self, identities: dict[Member, Identity], configs: dict[Role, NodeConfig], roster: Roster
@@ -257,6 +281,8 @@ class District:
         authority, epoch = self._authority, roster.key_epoch
         staged = DistrictLayout(self.layout.additions_directory)
         staged.directory.mkdir(mode=0o700)
+        if snapshot := self._encode_snapshot():
+            write_private_file(staged.certificates, snapshot)
         write_private_file(staged.roster, bytes(roster))
         credentials = DistrictCredentials(
             authority.public_key,
@@ -264,6 +290,7 @@ class District:
             bytes(roster),
             derive_group_secret(authority),
             epoch,
+            snapshot,
         )
         announces = presign_announces(
             {
@@ -278,7 +305,8 @@ class District:
             layout = NodeLayout(staged.nodes_directory / directory.name)
             layout.directory.mkdir(mode=0o700, parents=True)
             for path, data in format_node_files(layout, configs[member.role], identity, credentials).items():
-                if path != layout.roster or not _link_roster(path, staged.roster):
+                is_shared = path in (layout.roster, layout.admission)
+                if not (is_shared and _link_roster(path, staged.directory / path.name)):
                     create_private_file(path, data)
             if member.role is Role.GATEWAY:
                 create_private_file(layout.announces, announces)
@@ -289,11 +317,7 @@ class District:
         return directories
 
     def _select_directory(self, member: Member) -> Path:
-        """Return an unused directory whose name is also a valid systemd instance name."""
-        ascii_name = (
-            unicodedata.normalize("NFKD", member.call_sign.casefold()).encode("ascii", "ignore").decode()
-        )
-        name = "-".join(re.findall("[a-z0-9]+", ascii_name)) or member.role.name.lower()
+        name = format_directory_name(member)
         layouts = self.layout, DistrictLayout(self.layout.additions_directory)
         while any((layout.nodes_directory / name).exists() for layout in layouts):
             name += f"_{member.short_address}"
@@ -315,8 +339,9 @@ def _settle_additions(layout: DistrictLayout) -> None:
     if not staged.directory.exists():
         return
     with convert_storage_errors(f"write to {layout.nodes_directory}"):
-        paths = staged.roster, layout.roster
-        if all(map(Path.exists, paths)) and staged.roster.read_bytes() == layout.roster.read_bytes():
+        pairs = [(staged.roster, layout.roster)]
+        pairs += [(staged.certificates, layout.certificates)] * staged.certificates.exists()
+        if all(a.exists() and b.exists() and a.read_bytes() == b.read_bytes() for a, b in pairs):
             layout.nodes_directory.mkdir(exist_ok=True)
             for directory in list(staged.nodes_directory.glob("*")):
                 directory.rename(layout.nodes_directory / directory.name)
@@ -339,9 +364,9 @@ def create_district(directory: Path, rows: Sequence[RosterRow], settings: str) -
 
 
 @contextmanager
-def open_district(directory: Path) -> Iterator[District]:
+def open_district(directory: Path, district_type: type[District] = District) -> Iterator[District]:
     layout = DistrictLayout(directory)
     authority = Identity(read_key_file(layout.authority_key, _KEY_KIND))
     with lock_directory(directory):
         _settle_additions(layout)
-        yield District(layout, authority, load_roster(layout.roster, authority.public_key))
+        yield district_type(layout, authority, load_roster(layout.roster, authority.public_key))

@@ -7,11 +7,13 @@ from contextlib import suppress
 from pathlib import Path
 
 from ridgemesh.core.errors import InputError
+from ridgemesh.crypto.address_blocks import AUTHORITY_COPY_COUNT
 from ridgemesh.crypto.identity import Identity
 from ridgemesh.node.directory import lock_directory
 from ridgemesh.node.files import convert_storage_errors, stage_directory, sync_directory, write_private_file
 from ridgemesh.node.key_files import read_key_file
 from ridgemesh.node.layout import NodeLayout
+from ridgemesh.provisioning.certified_district import read_copy_index
 from ridgemesh.provisioning.district import District, DistrictLayout
 
 
@@ -77,7 +79,10 @@ def back_up_district(layout: DistrictLayout, destination: Path) -> None:
     """Create a working district directory at `destination` that holds no device's keys."""
     _check_outside_district(layout, destination)
     paths = layout.authority_key, layout.roster, layout.settings, layout.update_file, *layout.service_units
-    _copy_files(layout.directory, [path for path in paths if path.exists()], destination)
+    copy_index = (read_copy_index(layout) + 1) % AUTHORITY_COPY_COUNT
+    contents = {layout.copy_index.name: f"{copy_index}\n".encode()} if layout.certificates.exists() else {}
+    existing_paths = [path for path in (*paths, layout.certificates) if path.exists()]
+    _copy_files(layout.directory, existing_paths, destination, contents)
 
 
 def _check_outside_district(layout: DistrictLayout, destination: Path) -> None:
@@ -130,8 +135,12 @@ def _check_previous_copy(directory: Path, paths: Sequence[Path], destination: Pa
         )
 
 
-def _copy_files(directory: Path, paths: Sequence[Path], destination: Path) -> None:
+def _copy_files(
+    directory: Path, paths: Sequence[Path], destination: Path, new_files: dict[str, bytes] | None = None
+) -> None:
     with stage_directory(destination) as staging_directory:
+        for name, data in (new_files or {}).items():
+            write_private_file(staging_directory / name, data)
         for path in paths:
             target = staging_directory / path.relative_to(directory)
             target.parent.mkdir(mode=0o700, parents=True, exist_ok=True)

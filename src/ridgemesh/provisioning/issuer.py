@@ -18,7 +18,7 @@ from ridgemesh.crypto.certified_roster import CertifiedRoster
 from ridgemesh.crypto.command_key import create_command_key_records, parse_command_key_record
 from ridgemesh.crypto.identity import KEY_BYTES, Identity
 from ridgemesh.crypto.roster import Member, Role
-from ridgemesh.crypto.snapshot import Snapshot, export_snapshot, import_statement
+from ridgemesh.crypto.snapshot import Snapshot, export_snapshot, import_snapshot, import_statement
 from ridgemesh.crypto.statement import CommandGrant, CommandKey, Entry, Revocation, sign_statement
 
 
@@ -110,6 +110,8 @@ class Issuer:
         """Take in what a node has verified. Return the members whose short address was issued twice."""
         own, conflicts = self.roster, []
         own_entries, entries = (list(item.statements.generate_entries()) for item in (own, other))
+        # The statement of the merge then has a grant for each coordinator. Others may need that statement.
+        import_snapshot(own, Snapshot(certificates=tuple(other.certificates.list_data())), is_strict=False)
         is_later = other.number > own.number and other.key_epoch >= own.key_epoch
         is_earlier = other.number < own.number or other.get_fingerprint() == own.get_fingerprint()
         if is_later and entries[: len(own_entries)] == own_entries:

@@ -1,5 +1,6 @@
 """Joins two histories that one authority key signed, as happens after a backup is restored."""
 
+from collections.abc import Sequence
 from copy import copy
 from functools import partial
 from typing import NamedTuple
@@ -26,6 +27,7 @@ class MergeResult(NamedTuple):
     readded_members: list[Member]  # Added in the abandoned history. Their directories need the new roster.
     dropped_members: list[Member]  # Added there under a call sign that the continued history also issued.
     replacement_members: list[Member]  # A revocation by call sign may have been meant for these.
+    conflicting_members: Sequence[Member] = ()  # Certified under one short address, and so revoked.
 
 
 def is_ancestor(roster: Roster, descendant: Roster) -> bool:

@@ -7,7 +7,7 @@ from support.simulation import call_node, create_chain
 
 from ridgemesh.core.errors import InputError
 from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
-from ridgemesh.crypto.certificate import sign_certificate
+from ridgemesh.crypto.certificate import parse_certificate, sign_certificate
 from ridgemesh.crypto.identity import KEY_BYTES
 from ridgemesh.incident.groups import GroupService
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, MessageStatus
@@ -16,6 +16,13 @@ from ridgemesh.node.certificates.packets import Lookup, Presentation, encode_cer
 from ridgemesh.node.names import resolve_address
 from ridgemesh.radio.fragments import get_whole_kind
 from ridgemesh.radio.wire.frame import extract_packets, parse_frame
+
+# The repair of one lost proof takes 45 s, which would hide the time of an admission.
+LOSSLESS_LINKS = [[*link[:3], 0] for link in LINKS]
+
+
+def create_district(certified_names, links=LOSSLESS_LINKS, **options):
+    return CertifiedDistrict(certified_names, links, **options)
 
 
 def send_to_command(node):
@@ -42,7 +49,7 @@ def list_certificate_frames(simulation, name=None):
 
 
 def test_published_member_reaches_command_without_any_frame_about_its_addition():
-    district = CertifiedDistrict(["handheld0"])
+    district = create_district(["handheld0"])
     district.publish_changes()
     district.simulation.advance_time(300)
     node = district.start_member("handheld0")
@@ -54,7 +61,7 @@ def test_published_member_reaches_command_without_any_frame_about_its_addition()
 
 
 def test_unpublished_member_presents_its_certificate_to_its_gateway():
-    district = CertifiedDistrict(["handheld0"])
+    district = create_district(["handheld0"])
     node = district.start_member("handheld0")
     wait_for_proof(district, node, send_to_command(node))
 
@@ -64,7 +71,7 @@ def test_unpublished_member_presents_its_certificate_to_its_gateway():
 
 @pytest.mark.parametrize("recipient", ["handheld1", "handheld2"], ids=["same relay", "other gateway"])
 def test_handheld_fetches_the_certificate_of_a_new_sender(recipient):
-    district = CertifiedDistrict(["handheld0"])
+    district = create_district(["handheld0"])
     district.publish_changes()
     node = district.start_member("handheld0")
     wait_for_proof(district, node, node.send_text(district.nodes[recipient].address, "Hello"), 90)
@@ -74,13 +81,13 @@ def test_handheld_fetches_the_certificate_of_a_new_sender(recipient):
 
 
 def test_handheld_without_a_gateway_asks_the_sender_for_its_certificate():
-    district = CertifiedDistrict(["handheld0"], create_chain("handheld0", "relay0", "handheld1"))
+    district = create_district(["handheld0"], create_chain("handheld0", "relay0", "handheld1"))
     node = district.start_member("handheld0")
     wait_for_proof(district, node, node.send_text(district.nodes["handheld1"].address, "Hello"), 180)
 
 
 def test_unknown_call_sign_is_fetched_for_the_next_attempt():
-    district = CertifiedDistrict(["handheld0"])
+    district = create_district(["handheld0"])
     district.publish_changes()
     district.simulation.advance_time(10)
     roster = district.get_roster("handheld2")
@@ -93,7 +100,7 @@ def test_unknown_call_sign_is_fetched_for_the_next_attempt():
 
 
 def test_callout_reaches_a_member_that_its_relay_does_not_know():
-    district = CertifiedDistrict(["handheld0"])
+    district = create_district(["handheld0"])
     district.publish_changes()
     node, coordinator = district.start_member("handheld0"), district.nodes["coordinator0"]
     wait_for_proof(district, node, send_to_command(node))
@@ -104,9 +111,9 @@ def test_callout_reaches_a_member_that_its_relay_does_not_know():
 
 @pytest.mark.slow
 def test_new_relay_gateway_and_coordinator_serve_a_founder_that_knows_none_of_them():
-    links = [*LINKS, *create_chain("gateway2", "relay2", "handheld3")]
+    links = [*LOSSLESS_LINKS, *create_chain("gateway2", "relay2", "handheld3")]
     names = ["gateway2", "relay2", "coordinator1"]
-    district = CertifiedDistrict(names, links, coordinator_count=2)
+    district = create_district(names, links, coordinator_count=2)
     for name in names:
         district.start_member(name)
     district.simulation.advance_time(120)
@@ -119,7 +126,7 @@ def test_new_relay_gateway_and_coordinator_serve_a_founder_that_knows_none_of_th
 
 
 def test_gateway_that_was_off_fetches_the_certificates_from_its_peers():
-    district = CertifiedDistrict(["handheld0"])
+    district = create_district(["handheld0"])
     district.simulation.crash_node(district.nodes["gateway1"])
     district.publish_changes()
     district.simulation.advance_time(10)
@@ -129,9 +136,32 @@ def test_gateway_that_was_off_fetches_the_certificates_from_its_peers():
     district.simulation.wait_until(lambda: not district.get_roster("gateway1").certificates.is_empty, 20)
 
 
+def test_guest_is_refused_from_its_expiry_on_and_says_so_until_it_is_renewed():
+    district = create_district(["handheld0"])
+    guest = parse_certificate(district.recertify_member("handheld0", district.utc_s + 100)).member
+    node, coordinator = district.start_member("handheld0"), district.nodes["coordinator0"]
+    wait_for_proof(district, node, send_to_command(node))
+    assert district.get_admission("handheld0")["state"] == "guest"
+
+    district.simulation.advance_time(100)
+    node.host.utc_error_s = -3600  # Only its gateway can tell it.
+    message_id = send_to_command(node)
+    district.simulation.advance_time(60)
+    assert (
+        node.get_status(message_id) is MessageStatus.PENDING and len(coordinator.list_inbox_contents()) == 1
+    )
+    assert "expired at" in district.get_admission("handheld0")["text"]
+
+    node.host.utc_error_s = 0
+    district.issuer.certify_member(guest)
+    district.publish_changes()
+    wait_for_proof(district, node, message_id, 600)
+    district.simulation.wait_until(lambda: district.get_admission("handheld0")["state"] == "member", 30)
+
+
 @pytest.mark.parametrize("fault", ["forged", "over-delegated"])
 def test_invalid_certificate_is_refused_plainly_with_little_airtime(fault):
-    district = CertifiedDistrict(["handheld0"])
+    district = create_district(["handheld0"])
     identities, expiry_s = district.simulation.district.identities, district.utc_s + 9000
     delegate = district.issuer.roster.find_member(identities["coordinator0"].address)
     delegation = district.issuer.delegate_guests(delegate, 10, expiry_s) if fault != "forged" else None
@@ -150,7 +180,7 @@ def test_invalid_certificate_is_refused_plainly_with_little_airtime(fault):
 
 
 def test_flood_of_lookups_and_forgeries_gets_only_the_stated_airtime():
-    district = CertifiedDistrict(["handheld0"])
+    district = create_district(["handheld0"])
     district.publish_changes()
     simulation, node, duration_s = district.simulation, district.nodes["gateway1"], 600
     source, subject = district.get_short_address("handheld2"), district.get_short_address("handheld0")

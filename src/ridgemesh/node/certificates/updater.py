@@ -51,8 +51,7 @@ class StatementUpdater(MembershipUpdater):
         self._unknown_server = 0  # The neighbor whose grant this node cannot decrypt without its certificate.
         self._is_exchanging = False  # A neighbor's answer about a certificate needs a further request.
         self._is_phase_shared = False  # The last neighbor with this version uses only the newest key too.
-        if context.endpoint:
-            self.roster.get_utc_s = context.endpoint.get_utc_s
+        self.roster.get_utc_s = context.endpoint.get_utc_s if context.endpoint else context.get_utc_s
         super().__init__(context, arena, observer, now_s)
         self.membership.is_revoked |= self._is_revoked()
         self._save_register(True, now_s)

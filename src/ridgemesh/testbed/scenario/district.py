@@ -92,7 +92,7 @@ def create_district(scenario: Scenario, certified_names: Sequence[str] | None = 
             short_address,
             identities[name].public_key,
             scenario.roles[name],
-            _truncate_name(name),
+            call_sign=_truncate_name(name),
         )
         for name, short_address in short_addresses.items()
     ]
@@ -109,7 +109,7 @@ def create_district(scenario: Scenario, certified_names: Sequence[str] | None = 
         for name in certified_names:
             role, identity = scenario.roles[name], identities[name]
             proof_key = BlsKey(identity).public_key if role in ENDPOINT_ROLES else b""
-            member = create_member(0, identity.public_key, role, _truncate_name(name))
+            member = create_member(0, identity.public_key, role, call_sign=_truncate_name(name))
             short_addresses[name] = issuer.certify_member(member, proof_key).short_address
     district_key = derive_district_key(authority, 0)
     return ScenarioDistrict(

@@ -117,6 +117,7 @@ class SimulatedHost:
             uplink=self if self.role in UPLINK_ROLES else None,
             flash=self.flash,
             log_flash=self.log_flash,
+            get_utc_s=self.get_utc_s if self.role is Role.GATEWAY else float,
             custody_flash=self.custody_flash,
             endpoint=EndpointPorts(self.database, self.get_utc_s) if self.database else None,
         )
