@@ -122,6 +122,9 @@ class Endpoint:
     def send_message(self, recipient, content, **options):
         return self.messenger.send_message(recipient.identity.address, content, self.network.now_s, **options)
 
+    def find_custody(self, message_id):
+        return None
+
     def get_message_status(self, message):
         return self.store.get_outbox_message(message.message_id).status
 
