@@ -47,6 +47,12 @@ def test_protocol_package_imports_no_clock_or_io_module(package):
     assert [(path, parts) for path, parts in list_imports(package) if parts[0] in IO_MODULES] == []
 
 
+@pytest.mark.parametrize("package", ["radio/link", "radio/access", "radio/routing", "radio/wire"])
+def test_radio_layers_import_no_format_of_outsiders(package):
+    for path, parts in list_imports(package):
+        assert parts[1:2] != ["backbone"] and parts[-1] != "parse_payload", f"{path} imports {parts}"
+
+
 def test_node_process_loads_no_optional_module(tmp_path):
     """They would take an idle node past 20 MB."""
     directory = provision_member(tmp_path / "relay", "Saddle", 1)

@@ -10,12 +10,12 @@ from ridgemesh.crypto.roster import Role
 from ridgemesh.gateway.paths.announce_store import presign_announces
 from ridgemesh.node import handheld as handheld_module
 from ridgemesh.node.factory import create_node
-from ridgemesh.radio.network import RadioNetwork
+from ridgemesh.radio.handheld_network import HandheldNetwork
 
 
 @pytest.mark.parametrize("writes_to_outsider", [False, True])
 def test_handheld_that_defers_its_announce_still_publishes_its_call_sign(monkeypatch, writes_to_outsider):
-    monkeypatch.setattr(RadioNetwork, "is_announce_deferred", lambda self, now_s: True)
+    monkeypatch.setattr(HandheldNetwork, "is_announce_deferred", lambda self, now_s: True)
     monkeypatch.setattr(handheld_module, "_CALL_SIGN_DELAY_RANGE_S", (900, 1000), raising=False)
     identities = {}
 

@@ -9,11 +9,14 @@ from ridgemesh.core.radio_packet import Packet, PacketKind
 from ridgemesh.crypto.identity import generate_identity
 from ridgemesh.crypto.roster import Role, Roster, create_member
 from ridgemesh.crypto.roster_changes import sign_roster
-from ridgemesh.radio.network import RadioNetwork
+from ridgemesh.radio.gateway_network import GatewayNetwork
+from ridgemesh.radio.handheld_network import HandheldNetwork
+from ridgemesh.radio.relay_network import RelayNetwork
 from ridgemesh.testbed.sim.medium import Medium, RadioLink
 from ridgemesh.testbed.sim.scheduler import VirtualScheduler
 
 ROLES = {"g": Role.GATEWAY, "r": Role.RELAY, "h": Role.HANDHELD}
+NETWORK_TYPES = {"g": GatewayNetwork, "r": RelayNetwork, "h": HandheldNetwork}
 
 
 class RadioHost:
@@ -31,8 +34,7 @@ class RadioHost:
         self.clock_offset_s = self.mesh.random.randrange(10**6)
         self.timer_s = math.inf
         self.modem.power_on(self)
-        self.radio = RadioNetwork(
-            role=ROLES[self.name[0]],
+        self.radio = NETWORK_TYPES[self.name[0]](
             short_address=self.short_address,
             roster=self.mesh.roster,
             district_key=bytes(32),

@@ -47,7 +47,7 @@ from ridgemesh.gateway.whitelist.filter import BoundaryFilter, Verdict
 from ridgemesh.gateway.whitelist.handheld_cache import ATTRIBUTE_BYTES_MAX, HandheldCache
 from ridgemesh.gateway.whitelist.journal import Journal
 from ridgemesh.gateway.whitelist.tables import Whitelist
-from ridgemesh.radio.fragments import is_lookup_part
+from ridgemesh.radio.traffic import is_lookup_part
 
 RADIO_STATE_BYTES_MIN = 10_960
 

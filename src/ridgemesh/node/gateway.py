@@ -21,13 +21,15 @@ from ridgemesh.node.planning.reporter import PlanReporter
 from ridgemesh.node.relay import RouterNode
 from ridgemesh.node.updates.backbone_distributor import BackboneDistributor
 from ridgemesh.radio.clock import compute_time_scale
-from ridgemesh.radio.network import RadioNetwork
+from ridgemesh.radio.gateway_network import GatewayNetwork
 
 _COMMAND_TIMEOUT_S = 2.2 * GATEWAY_INTERVAL_S  # Coordinators acknowledge each health report.
 
 
 class GatewayNode(RouterNode):
     """It is the `NodePort` of its `boundary`."""
+
+    radio: GatewayNetwork
 
     def __init__(self, context: NodeContext, now_s: float) -> None:
         assert context.membership and context.uplink and context.flash and context.log_flash
@@ -60,13 +62,16 @@ class GatewayNode(RouterNode):
             lambda packet: self.radio.awaits_route(packet) or self.radio.is_in_contention(packet),
         )
 
-    def create_radio(self, channel: PeerChannel, queue_region: Region, now_s: float) -> RadioNetwork:
+    def create_radio(self, channel: PeerChannel, queue_region: Region, now_s: float) -> GatewayNetwork:
         self._start_observations(now_s)
         self.radio = self._create_radio(
+            GatewayNetwork,
             now_s,
-            channel,
-            queue_region,
-            lambda packets, sent_s: self._retransmissions.observe_sent_packets(packets, sent_s),
+            peers=channel,
+            queue_region=queue_region,
+            observe_sent_packets=lambda packets, sent_s: self._retransmissions.observe_sent_packets(
+                packets, sent_s
+            ),
         )
         return self.radio
 

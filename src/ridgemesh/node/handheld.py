@@ -24,6 +24,7 @@ from ridgemesh.messaging.store.contacts import list_outsider_proof_times
 from ridgemesh.node.context import NodeContext
 from ridgemesh.node.endpoint import MESH_READING_INTERVAL_S, EndpointNode, create_messenger
 from ridgemesh.node.radio_node import RadioNode
+from ridgemesh.radio.handheld_network import HandheldNetwork
 from ridgemesh.radio.translation import parse_path_announce, sign_announce
 from ridgemesh.radio.wire.proofs import parse_aggregate_proof
 
@@ -37,10 +38,12 @@ _UNLISTED_PACKET_AGE_MAX_S = 60.0  # An older message may have expired at its se
 
 
 class HandheldNode(RadioNode, EndpointNode):
+    radio: HandheldNetwork
+
     def __init__(self, context: NodeContext, now_s: float) -> None:
         assert context.endpoint is not None
         super().__init__(context, now_s)
-        self.radio = self._create_radio(now_s)
+        self.radio = self._create_radio(HandheldNetwork, now_s)
         self.messenger = create_messenger(context, self.radio, RADIO_PROFILE, now_s)
         self.custody = context.custody_flash and HandheldCustody(
             self._short_address,

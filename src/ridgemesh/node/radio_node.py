@@ -1,9 +1,8 @@
 """The base class of every role with a radio."""
 
-from collections.abc import Callable
-from typing import Any
+from typing import Any, TypeVar
 
-from ridgemesh.core.arena import Arena, Region
+from ridgemesh.core.arena import Arena
 from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.node.base import Node
 from ridgemesh.node.context import NodeContext
@@ -11,7 +10,8 @@ from ridgemesh.node.health.report import ADDRESS, HealthSampler
 from ridgemesh.node.updates.radio_distributor import RadioDistributor
 from ridgemesh.node.updates.updater import MembershipUpdater
 from ridgemesh.radio.network import RadioNetwork
-from ridgemesh.radio.routing.peers import PeerPort
+
+NetworkT = TypeVar("NetworkT", bound=RadioNetwork)
 
 
 class RadioNode(Node):
@@ -31,20 +31,13 @@ class RadioNode(Node):
         self._short_address = context.membership.short_address
         self._health = HealthSampler(context.modem, now_s)
 
-    def _create_radio(
-        self,
-        now_s: float,
-        peers: PeerPort | None = None,
-        queue_region: Region | None = None,
-        observe_sent_packets: Callable[[list[Packet], float], None] | None = None,
-    ) -> RadioNetwork:
+    def _create_radio(self, network_type: type[NetworkT], now_s: float, **arguments: Any) -> NetworkT:
         context = self.context
         assert context.modem is not None
         self._radio_updates = RadioDistributor(
             context, self.updater, lambda: self.radio.congestion_level, self._list_cell_members, now_s
         )
-        radio = RadioNetwork(
-            role=context.role,
+        radio = network_type(
             short_address=self._short_address,
             roster=self._roster,
             district_key=self.updater.membership.district_key,
@@ -55,9 +48,7 @@ class RadioNode(Node):
             deliver_packet=self._receive_packet,
             now_s=now_s,
             updates=self._radio_updates,
-            peers=peers,
-            queue_region=queue_region,
-            observe_sent_packets=observe_sent_packets,
+            **arguments,
         )
         radio.set_district_keys(self.updater.list_district_keys())
         return radio

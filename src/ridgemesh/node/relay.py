@@ -12,6 +12,7 @@ from ridgemesh.node.planning.reporter import PlanReporter
 from ridgemesh.node.radio_node import RadioNode
 from ridgemesh.radio.access.cells.switch import supports_cells
 from ridgemesh.radio.broadcast import CellBroadcaster
+from ridgemesh.radio.relay_network import RelayNetwork
 
 _REPORT_WAIT_S = RELAY_INTERVAL_MAX_S - RELAY_INTERVAL_MIN_S
 _MOVE_REPORT_DELAY_S = 180.0  # Before the previous parent can report this relay as lost.
@@ -23,6 +24,8 @@ class RouterNode(RadioNode):
     One that is revoked stops, so that its handhelds move as if it were switched off. A subclass therefore
     overrides `_get_router_timer` and `_handle_router_timer`.
     """
+
+    radio: RelayNetwork
 
     def __init__(self, context: NodeContext, now_s: float) -> None:
         super().__init__(context, now_s)
@@ -122,7 +125,7 @@ class RelayNode(RouterNode):
     def __init__(self, context: NodeContext, now_s: float) -> None:
         super().__init__(context, now_s)
         self._start_observations(now_s)
-        self.radio = self._create_radio(now_s)
+        self.radio = self._create_radio(RelayNetwork, now_s)
         self._report_deadline_s = now_s + context.random.uniform(_REPORT_WAIT_S, RELAY_INTERVAL_MAX_S)
         self._reported_parent = 0
         self._failed_receivers_hash = hash(frozenset())  # As of the last report.

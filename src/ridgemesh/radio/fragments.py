@@ -4,18 +4,13 @@ import struct
 from collections.abc import Iterable
 from typing import NamedTuple
 
-from ridgemesh.backbone.packet import Context
 from ridgemesh.core.arena import Arena
 from ridgemesh.core.errors import MalformedPacketError
-from ridgemesh.core.payloads import LinkData, parse_payload
-from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
-from ridgemesh.core.sizes import ADDRESS_BYTES
+from ridgemesh.core.radio_packet import Packet, PacketKind
 from ridgemesh.radio.link.queue import PacketQueue, compute_digest
 from ridgemesh.radio.wire.frame import Hop, needs_escape
 
 _HEADER = struct.Struct(">B2sB")  # packet kind, transfer id, index and count - 1 in 4 bits each
-_CLOSE_REQUEST_PREFIX = b"\2\0\0\0"  # The type of a refusal, its reason and its retry time.
-_PATH_REQUEST_BYTES = 1 + ADDRESS_BYTES
 _REASSEMBLY_BYTES = 1024  # The largest packet at the smallest MTU, or the first halves of six others.
 _OUTSIDER_REPLY_KINDS = PacketKind.OUTSIDER_DATA, PacketKind.OUTSIDER_PROOF, PacketKind.LINK
 
@@ -50,44 +45,6 @@ def fragment_packet(packet: Packet, payload_bytes_max: int) -> list[Packet]:
         )
         for index in range(fragment_count)
     ]
-
-
-def is_link_fragment(packet: Packet) -> bool:
-    try:
-        return packet.kind is PacketKind.FRAGMENT and split_fragment(packet).kind is PacketKind.LINK
-    except MalformedPacketError:
-        return False
-
-
-def find_link_prefix(packet: Packet, *contexts: Context) -> bytes | None:
-    """Return the link prefix if `packet` is link data with one of `contexts`, or its first fragment."""
-    if is_link_fragment(packet) and (fragment := split_fragment(packet)).fragment_index == 0:
-        packet = packet._replace(kind=fragment.kind, payload=fragment.data)
-    try:
-        payload = parse_payload(packet) if packet.kind is PacketKind.LINK else None
-    except MalformedPacketError:
-        return None
-    return payload.link_prefix if isinstance(payload, LinkData) and payload.context in contexts else None
-
-
-def is_outsider_content(packet: Packet) -> bool:
-    """Return whether `packet` is, or is a fragment of, a single packet or link traffic of an outsider."""
-    return get_whole_kind(packet) in (PacketKind.OUTSIDER_DATA, PacketKind.LINK)
-
-
-def is_lookup_part(packet: Packet) -> bool:
-    """Return whether `packet` is a path request, or a path response or one of its fragments."""
-    if get_whole_kind(packet) != PacketKind.GATEWAY_CONTROL:
-        return False
-    if packet.source == UPLINK_ADDRESS:
-        return len(packet.payload) > _PATH_REQUEST_BYTES  # A refusal and an announce request are shorter.
-    return len(packet.payload) == _PATH_REQUEST_BYTES
-
-
-def is_close_request(packet: Packet) -> bool:
-    """Return whether `packet` is a refusal for a full table without a retry time, which closes a link."""
-    is_control = packet.kind is PacketKind.GATEWAY_CONTROL and packet.source == UPLINK_ADDRESS
-    return is_control and packet.payload.startswith(_CLOSE_REQUEST_PREFIX)
 
 
 def get_whole_kind(packet: Packet) -> int:

@@ -5,7 +5,7 @@ from support.simulation import call_node, create_simulation
 
 from ridgemesh.backbone.packet import Context
 from ridgemesh.core import payloads
-from ridgemesh.radio.fragments import find_link_prefix
+from ridgemesh.radio.traffic import find_order_key
 from ridgemesh.radio.wire.frame import parse_frame
 
 
@@ -58,7 +58,8 @@ def test_emergency_follows_a_round_trip_packet_that_waits_at_a_relay(is_overhear
 
         def filter_frame(data, margin_db):
             nonlocal end_s
-            has_rtt = any(find_link_prefix(hop.packet, Context.LINK_RTT) for hop in parse_frame(data).hops)
+            keys = [find_order_key(hop.packet) for hop in parse_frame(data).hops]
+            has_rtt = any(key and key.is_prerequisite for key in keys)
             if has_rtt and end_s is None:
                 end_s = host.now_s + 12
             if not has_rtt or host.now_s >= end_s:

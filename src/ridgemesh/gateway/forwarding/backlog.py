@@ -17,7 +17,7 @@ from ridgemesh.core.ports import RadioParameters
 from ridgemesh.core.radio_packet import PROBE_BYTES_MAX, Packet, PacketKind
 from ridgemesh.gateway.peers.attachments import CONGESTED_BACKLOG_BYTES, Attachments
 from ridgemesh.gateway.peers.messages import RETRY_DELAY_MAX_S
-from ridgemesh.radio.fragments import is_outsider_content
+from ridgemesh.radio.traffic import is_outsider_content
 from ridgemesh.radio.wire.proofs import list_recipients
 
 _MESSAGE_KINDS = (PacketKind.MESSAGE, PacketKind.FRAGMENT)

@@ -3,7 +3,7 @@
 import math
 
 from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
-from ridgemesh.radio.network import RadioNetwork
+from ridgemesh.radio.gateway_network import GatewayNetwork
 
 _SILENCE_MIN_S = 300.0  # Without a sign of being heard, before a probe.
 _STARTUP_S = 120.0  # Nodes that start together solicit although they hear each other.
@@ -15,7 +15,7 @@ _FAILURE_LIFETIME_S = 1500.0  # The nodes that did not answer may have left sinc
 class TransmitMonitor:
     """Probes only while another node is audible, because a gateway without users gets no answer either."""
 
-    def __init__(self, radio: RadioNetwork, time_scale: float, now_s: float) -> None:
+    def __init__(self, radio: GatewayNetwork, time_scale: float, now_s: float) -> None:
         self._radio = radio
         self._time_scale = time_scale
         self._probe_allowed_s = now_s + (_STARTUP_S + _SILENCE_MIN_S) * time_scale

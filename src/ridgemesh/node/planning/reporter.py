@@ -21,7 +21,7 @@ from ridgemesh.node.planning.messages import (
     encode_timing,
     parse_order,
 )
-from ridgemesh.radio.network import RadioNetwork
+from ridgemesh.radio.relay_network import RelayNetwork
 from ridgemesh.radio.tables import AddressTable
 
 TREE_REPORT_INTERVAL_S = 30.0
@@ -64,7 +64,7 @@ class PlanReporter:
         self.timer_s = math.inf  # For `is_early_report_due`.
         self._load, self._load_updated_s = 0.0, now_s
 
-    def observe_radio(self, radio: RadioNetwork, now_s: float) -> bool:
+    def observe_radio(self, radio: RelayNetwork, now_s: float) -> bool:
         """Record the neighbors' levels, and return whether a report is due. Call this at each observation."""
         self._record_levels(radio, now_s)
         if not radio.has_uplink:
@@ -85,7 +85,7 @@ class PlanReporter:
         self._due_s = now_s + self._interval_s - 1
         return True
 
-    def _record_levels(self, radio: RadioNetwork, now_s: float) -> None:
+    def _record_levels(self, radio: RelayNetwork, now_s: float) -> None:
         levels = {level.address: level for level in self._levels}
         for neighbor in radio.list_neighbors(now_s):
             address, margin_db = neighbor["short_address"], neighbor["margin_db"]
@@ -98,7 +98,7 @@ class PlanReporter:
         for level in sorted(levels.values(), key=attrgetter("level_db"))[-_LINK_COUNT_MAX:]:
             self._levels.put_record(level)
 
-    def is_early_report_due(self, radio: RadioNetwork, now_s: float) -> bool:
+    def is_early_report_due(self, radio: RelayNetwork, now_s: float) -> bool:
         if now_s < self.timer_s:
             return False
         self.timer_s = math.inf
@@ -116,7 +116,7 @@ class PlanReporter:
     def _get_load(self, now_s: float) -> float:
         return self._load * math.exp((self._load_updated_s - now_s) / _LOAD_MEMORY_S)
 
-    def create_link_report(self, radio: RadioNetwork) -> LinkReport:
+    def create_link_report(self, radio: RelayNetwork) -> LinkReport:
         parameters, share, access = self._context.radio_parameters, radio.plan, radio.cell_access
         return LinkReport(
             version=share.version if share else 0,
@@ -129,7 +129,7 @@ class PlanReporter:
             levels_db={address: level_db for address, level_db, _ in self._levels},
         )
 
-    def create_tree_report(self, radio: RadioNetwork, now_s: float) -> TreeReport:
+    def create_tree_report(self, radio: RelayNetwork, now_s: float) -> TreeReport:
         roster, clock = self._context.roster, radio.clock
         assert roster is not None
         counts = Counter(radio.find_last_relay(handheld) for handheld, _ in radio.list_routes())
@@ -151,7 +151,7 @@ class PlanReporter:
             self.create_link_report(radio),
         )
 
-    def receive_order(self, data: bytes, radio: RadioNetwork, now_s: float) -> None:
+    def receive_order(self, data: bytes, radio: RelayNetwork, now_s: float) -> None:
         """Apply an order, unless it is outdated or unusable. The caller answers with a report in any case."""
         if len(data) == len(REPORT_REQUEST) and data != REPORT_REQUEST:
             radio.cell_access.schedule_start(data[0], now_s)
@@ -162,7 +162,7 @@ class PlanReporter:
         if self._is_applicable(order, radio):
             radio.install_plan(order.share, now_s)
 
-    def _is_applicable(self, order: PlanOrder, radio: RadioNetwork) -> bool:
+    def _is_applicable(self, order: PlanOrder, radio: RelayNetwork) -> bool:
         parameters, share, held = self._context.radio_parameters, order.share, radio.plan
         if order.timebase_id != radio.clock.timebase_id:
             return False

@@ -11,8 +11,8 @@ from ridgemesh.core.radio_packet import RETRY_TIMEOUT_S, Packet, PacketKind
 from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.access.emergencies import EmergencyMonitor
 from ridgemesh.radio.context import RadioContext
-from ridgemesh.radio.fragments import is_link_fragment
 from ridgemesh.radio.link.queue import QueueEntry
+from ridgemesh.radio.traffic import PayloadClass, get_payload_class
 
 _GAIN = 0.4
 _RETRY_SHARE_TARGET = 0.44
@@ -191,7 +191,7 @@ class CongestionControl:
         """
         if not self._is_handheld:
             return _CONTROL_DELAY_S * self._context.time_scale * (packet.kind in _CONTROL_KINDS)
-        if packet.kind in _ANSWER_KINDS or is_link_fragment(packet):
+        if packet.kind in _ANSWER_KINDS or get_payload_class(packet) is PayloadClass.LINK:
             return 0.0
         window_s = _FIRST_WINDOW_SHARE * self.get_window_s(now_s, packet.is_emergency)
         return self._context.random.uniform(0, window_s)

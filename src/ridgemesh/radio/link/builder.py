@@ -4,9 +4,9 @@ import math
 
 from ridgemesh.core.radio_packet import PROBE_BYTES_MAX, PacketKind
 from ridgemesh.radio.context import RadioContext
-from ridgemesh.radio.fragments import is_close_request, is_link_fragment, is_lookup_part, is_outsider_content
 from ridgemesh.radio.link.layer import LinkLayer, needs_ack, rank_entry
 from ridgemesh.radio.link.queue import QueueEntry, compute_age_s
+from ridgemesh.radio.traffic import PayloadClass, get_payload_class
 from ridgemesh.radio.wire.frame import encode_hop
 
 _PAYLOAD_BYTES_MAX = 140  # A longer frame saves little, and a hidden node is more likely to break it.
@@ -56,29 +56,17 @@ def _rank_with_age(
     age_max_s = _OVERDUE_AGE_S * context.time_scale
     if entry.is_bulk:  # It has had its wait, so it takes its turn among the routine packets.
         return 2, 0.0
+    payload_class = get_payload_class(link.queue.read_packet(entry))
     is_downward_fragment = entry.kind == PacketKind.FRAGMENT and not entry.is_upward
-    is_unsent_control = entry.kind == PacketKind.GATEWAY_CONTROL and entry.is_unsent_downward
-    if (
-        is_unsent_control
-        and context.parameters.allows_overtaking
-        and is_close_request(link.queue.read_packet(entry))
-    ):
-        return 0, 0.0
-    if entry.kind == PacketKind.LINK or (
-        is_downward_fragment and is_link_fragment(link.queue.read_packet(entry))
-    ):
+    if payload_class is PayloadClass.LINK and (entry.kind == PacketKind.LINK or is_downward_fragment):
         return min(rank_entry(entry), 1), -math.inf
-    is_awaited = entry.kind == PacketKind.OUTSIDER_PROOF or (
-        entry.kind in (PacketKind.GATEWAY_CONTROL, PacketKind.FRAGMENT)
-        and is_lookup_part(link.queue.read_packet(entry))
-    )
-    if is_awaited and entry.is_unsent_downward and context.parameters.allows_overtaking:
-        return min(rank_entry(entry), 1), -math.inf
-    is_aging = entry.is_unsent_downward or (
-        is_downward_fragment
-        and context.parameters.allows_overtaking
-        and is_outsider_content(link.queue.read_packet(entry))
-    )
+    is_aging = entry.is_unsent_downward
+    if context.parameters.allows_overtaking:
+        if is_aging and payload_class is PayloadClass.CLOSE_REQUEST:
+            return 0, 0.0
+        if is_aging and (payload_class is PayloadClass.LOOKUP or entry.kind == PacketKind.OUTSIDER_PROOF):
+            return min(rank_entry(entry), 1), -math.inf
+        is_aging |= is_downward_fragment and payload_class is PayloadClass.OUTSIDER_DATA
     if is_aging and (age_s := compute_age_s(entry.queued_stamp, now_s)) > age_max_s:
         is_last = entry.payload_bytes <= PROBE_BYTES_MAX and (
             _is_starved(context, entry, now_s) or not context.parameters.allows_overtaking

@@ -17,13 +17,12 @@ import math
 from collections.abc import Callable, Collection, Iterable, Sequence
 from typing import Protocol
 
-from ridgemesh.backbone.packet import Context
 from ridgemesh.core.arena import Region
 from ridgemesh.core.radio_packet import NEARBY_ADDRESS, Packet, PacketKind
 from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.broadcast import is_broadcast_part
 from ridgemesh.radio.context import RadioContext
-from ridgemesh.radio.fragments import find_link_prefix, get_whole_kind, is_link_fragment, is_lookup_part
+from ridgemesh.radio.fragments import get_whole_kind
 from ridgemesh.radio.link.bulk import BULK_BYTES_MAX, compute_bulk_due_s
 from ridgemesh.radio.link.feedback import ACK_LIFETIME_S, INDICATION_COPY_COUNT, Feedback, create_indication
 from ridgemesh.radio.link.queue import (
@@ -39,6 +38,7 @@ from ridgemesh.radio.link.queue import (
     compute_digest,
     create_stamp,
 )
+from ridgemesh.radio.traffic import find_order_key, is_lookup_part
 from ridgemesh.radio.wire.frame import ACK_BYTES, SEQUENCE_MODULUS, Frame, Hop
 from ridgemesh.radio.wire.proofs import list_recipients
 
@@ -132,7 +132,7 @@ def _get_fragment_group(entry: QueueEntry) -> tuple[int, bool, bool]:
 def is_new_message(packet: Packet) -> bool:
     """Return whether an upward packet is routine new work, which a node with a long backlog refuses."""
     return packet.kind in _NEW_MESSAGE_KINDS and not (
-        packet.is_emergency or is_link_fragment(packet) or get_whole_kind(packet) == PacketKind.PLAN
+        packet.is_emergency or get_whole_kind(packet) in (PacketKind.LINK, PacketKind.PLAN)
     )
 
 
@@ -246,28 +246,24 @@ class LinkLayer:
         return [entry for entry in entries if entry not in later_bulk_entries]
 
     def _list_unblocked_entries(self) -> list[QueueEntry]:
-        """Omit the waiting content, or its first fragment, that would overtake its link's round-trip packet.
-
-        A stock client ignores a link's content until it has that packet. Second copies have their own order.
-        """
+        """Omit waiting upward packets whose prerequisite is queued. Second copies have their own order."""
         entries, read_packet = self.queue.list_entries(), self.queue.read_packet
-        handshakes = [
-            (prefix, entry.is_first_outsider_copy)
+        blocked_keys = [
+            (key._replace(is_prerequisite=False), entry.is_first_outsider_copy)
             for entry in entries
             if entry.kind == PacketKind.LINK
             and entry.is_upward
-            and (prefix := find_link_prefix(read_packet(entry), Context.LINK_RTT))
+            and (key := find_order_key(read_packet(entry)))
+            and key.is_prerequisite
         ]
-        if not handshakes:
+        if not blocked_keys:
             return entries
-        content_contexts = Context.NONE, Context.LINK_IDENTIFY
         return [
             entry
             for entry in entries
             if entry.state != EntryState.WAITING
             or not entry.is_upward
-            or (find_link_prefix(read_packet(entry), *content_contexts), entry.is_first_outsider_copy)
-            not in handshakes
+            or (find_order_key(read_packet(entry)), entry.is_first_outsider_copy) not in blocked_keys
         ]
 
     def pause_packets(self, message_end_s: float, control_end_s: float, now_s: float) -> None:

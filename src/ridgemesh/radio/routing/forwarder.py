@@ -8,13 +8,14 @@ from ridgemesh.core.radio_packet import NEARBY_ADDRESS, UPLINK_ADDRESS, Packet, 
 from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.broadcast import is_broadcast_part
 from ridgemesh.radio.context import RadioContext
-from ridgemesh.radio.fragments import Reassembler, is_lookup_part, is_outsider_content
+from ridgemesh.radio.fragments import Reassembler
 from ridgemesh.radio.link.layer import LinkLayer, is_new_message
 from ridgemesh.radio.link.queue import EntryState, QueueEntry, compute_age_s, compute_digest
 from ridgemesh.radio.routing.handheld import HandheldRouter
 from ridgemesh.radio.routing.peers import PeerGateways
 from ridgemesh.radio.routing.relay import RelayRouter
 from ridgemesh.radio.tables import RecentKeys
+from ridgemesh.radio.traffic import is_lookup_part, is_outsider_content
 from ridgemesh.radio.wire.frame import ATTEMPT_ID_COUNT, Frame, Hop
 from ridgemesh.radio.wire.proofs import list_recipients
 from ridgemesh.radio.wire.routing_items import parse_relay_report

@@ -4,9 +4,10 @@ from typing import NamedTuple
 
 from ridgemesh.core.radio_packet import Packet, PacketKind
 from ridgemesh.radio.context import RadioContext
-from ridgemesh.radio.fragments import get_whole_kind, is_lookup_part
+from ridgemesh.radio.fragments import get_whole_kind
 from ridgemesh.radio.link.layer import LinkLayer
 from ridgemesh.radio.link.queue import QueueEntry, compute_age_s
+from ridgemesh.radio.traffic import is_lookup_part
 from ridgemesh.radio.wire.frame import Hop, encode_hop
 
 # An answer counts as this much older, and so does a packet whose exchange crosses the radio four times.

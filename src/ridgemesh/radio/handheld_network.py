@@ -1,0 +1,114 @@
+"""A handheld's radio network, which is the `PacketNetwork` of its messenger."""
+
+from ridgemesh.core.payloads import is_outsider_contact
+from ridgemesh.core.radio_packet import (
+    Packet,
+    PacketKind,
+    is_for_outsider,
+)
+from ridgemesh.crypto.roster import Role
+from ridgemesh.radio.access.cells.congestion import CellCongestionControl
+from ridgemesh.radio.access.cells.handheld import HandheldCellAccess
+from ridgemesh.radio.access.interface import ChannelAccess, RadioParts
+from ridgemesh.radio.link.queue import compute_digest
+from ridgemesh.radio.network import RadioNetwork
+from ridgemesh.radio.routing.handheld import HandheldRouter
+
+
+class HandheldNetwork(RadioNetwork):
+    ROLE = Role.HANDHELD
+
+    _router: HandheldRouter
+    route_change_count = 0  # It includes each restart of the gateway.
+
+    def _create_router(self, now_s: float) -> HandheldRouter:
+        return HandheldRouter(self._context, now_s)
+
+    def _create_cell_access(
+        self, parts: RadioParts, congestion: CellCongestionControl, now_s: float
+    ) -> ChannelAccess:
+        return HandheldCellAccess(parts, congestion, now_s)
+
+    def send_packet(self, packet: Packet, now_s: float) -> bool:
+        is_tree_broadcast = packet.kind is PacketKind.GROUP and self._router.parent  # It needs no uplink.
+        if not (self.can_reach(packet.destination, now_s) or is_tree_broadcast):
+            return False
+        if is_for_outsider(packet.kind, packet.destination):
+            self._router.outsider_packet_s = now_s
+            if is_outsider_contact(packet):
+                self._router.outsider_contact_s = now_s
+        return self._queue_packet(packet, True, now_s)
+
+    def can_reach(self, destination: int, now_s: float) -> bool:
+        """Return whether a route may exist. A handheld that hears no relay then solicits a beacon."""
+        return self._router.can_reach(destination, now_s)
+
+    def send_to_handhelds(self, packet: Packet, channel: int | None, now_s: float) -> bool:
+        """Queue a `packet` for `NEARBY_ADDRESS`. `channel` is its target's `listening_channel`, if known."""
+        return self.send_packet(packet, now_s)
+
+    @property
+    def listening_channel(self) -> int:
+        return 0
+
+    def is_connected(self, now_s: float) -> bool:
+        """Return whether this handheld has a relay with an uplink, and has heard it lately.
+
+        Routing keeps a silent relay until it is lost, but the user must not rely on it.
+        """
+        neighbors = self._router.neighbors
+        return self.has_uplink and not all(
+            neighbors.is_overdue(other, now_s) for other in neighbors if other.has_uplink
+        )
+
+    def is_isolated(self, now_s: float) -> bool:
+        """Return whether this handheld has heard no relay lately."""
+        neighbors = self._router.neighbors
+        return all(neighbors.is_overdue(other, now_s) for other in neighbors)
+
+    @property
+    def is_registered(self) -> bool:
+        """Whether a handheld has told a relay where it is."""
+        return self._router.registered_relay != 0
+
+    def is_announce_deferred(self, now_s: float) -> bool:
+        """Return whether a handheld's first announce must wait, because of the district's start."""
+        return self._router.is_announce_deferred(now_s)
+
+    def restore_outsider_contact(self, contact_s: float) -> None:
+        """Tell a handheld's router when it last wrote to an outsider before this start."""
+        self._router.outsider_contact_s = contact_s
+
+    def expect_proof(self, packet: Packet) -> None:
+        """Repeat the queued `packet` on its first hop if its proof seems lost, until it is cancelled."""
+        if packet.kind is PacketKind.MESSAGE:
+            self._link.expect_proof(compute_digest(packet, True))
+
+    def get_retry_timeout_s(self, destination: int) -> float:
+        """Return how long a sender should leave a lost packet to the network's own repair."""
+        return self._congestion.retry_timeout_s
+
+    @property
+    def answer_window_share(self) -> float:
+        congestion = self._congestion
+        return congestion.answer_window_share if isinstance(congestion, CellCongestionControl) else 1.0
+
+    @property
+    def paces_senders(self) -> bool:
+        congestion = self._congestion
+        is_in_cell = isinstance(congestion, CellCongestionControl) and congestion.is_in_cell
+        return is_in_cell or congestion.is_admission_limited
+
+    def has_many_emergencies(self, now_s: float) -> bool:
+        return self._congestion.emergencies.has_many_senders(now_s)
+
+    def get_overload_age_s(self, now_s: float) -> float:
+        return self._congestion.get_overload_age_s(now_s)
+
+    def _follow_route(self, now_s: float) -> None:
+        if self._router.take_route_change():
+            self.route_change_count += 1
+            self._forwarder.repeat_accepted_messages(now_s)
+
+    def _change_parent(self, now_s: float) -> None:
+        self._link.update_timers(now_s)
