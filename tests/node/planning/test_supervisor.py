@@ -112,6 +112,8 @@ class ReportingDistrict:
                 self.send_report(gateway)
             for planner in self.planners.values():
                 planner.handle_timer(self.now_s)
+                while self.now_s < planner.timer_s < self.now_s + 0.5:  # It computes a plan.
+                    planner.handle_timer(planner.timer_s)
 
     def get_status(self, coordinator=None):
         return self.planners[coordinator or self.first].get_status(self.now_s)

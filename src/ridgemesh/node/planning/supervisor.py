@@ -26,14 +26,15 @@ from ridgemesh.node.planning.reporter import TREE_REPORT_INTERVAL_S
 from ridgemesh.node.planning.table import SurveyTable
 from ridgemesh.radio.access.cells.plan import RelayPlan
 from ridgemesh.radio.access.cells.switch import FREQUENCY_COUNT_MIN
+from ridgemesh.radio.planning.annealing import Steps
 from ridgemesh.radio.planning.costs import create_planner_settings
-from ridgemesh.radio.planning.planner import CellPlan, create_plan
+from ridgemesh.radio.planning.planner import CellPlan, compute_plan
 
 # For the relays to tell their handhelds, and for a revision also to deliver the shares.
 START_NOTICE_S, REVISION_NOTICE_S = 20, 120
 INTERFERENCE_MAX = 0.4  # Of `CellPlan`. Above it, cells carry less than contention.
 
-_TICK_S = 5.0
+_TICK_S, _STEP_INTERVAL_S = 5.0, 0.001
 _HEARTBEAT = b""
 _HEARTBEAT_INTERVAL_S = TREE_REPORT_INTERVAL_S
 _HEARTBEAT_TIMEOUT_S = 3.5 * _HEARTBEAT_INTERVAL_S
@@ -69,6 +70,7 @@ class PlanSupervisor:
         # The timebase, and each relay with whether it was a root, and displaced.
         self._reviewed_inputs: tuple[bytes, set[tuple[int, bool, bool]]] | None = None
         self._demand = DemandMonitor(0)
+        self._tick: Steps[None] | None = None  # While a plan is being computed.
         self._standby_end_s = self._heartbeat_due_s = self._settled_s = self._review_due_s = -math.inf
         self._planned_s = self._start_s = -math.inf  # Of the first shares, and of the last order to start.
         self._review_interval_s = _REVIEW_INTERVAL_MIN_S
@@ -90,7 +92,14 @@ class PlanSupervisor:
     def handle_timer(self, now_s: float) -> None:
         if now_s < self.timer_s:
             return
-        self.timer_s = now_s + _TICK_S
+        self.timer_s, self._tick = now_s + _TICK_S, self._tick or self._run_tick(now_s)
+        try:
+            next(self._tick)
+            self.timer_s = now_s + _STEP_INTERVAL_S
+        except StopIteration:
+            self._tick = None
+
+    def _run_tick(self, now_s: float) -> Steps[None]:
         clock = self._table.read_clock(now_s)
         if clock is None:
             self.state, self.timer_s = "inactive", math.inf
@@ -105,7 +114,7 @@ class PlanSupervisor:
         if self.state in ("contention", "cells"):
             self._start_cells(gateways, has_cells, now_s)
         if now_s >= self._settled_s:
-            self._update_shares(gateways, clock, has_cells, now_s)
+            yield from self._update_shares(gateways, clock, has_cells, now_s)
         self._send_orders(gateways, has_cells, now_s)
 
     def _start_cells(self, gateways: dict[int, int], has_cells: bool, now_s: float) -> None:
@@ -129,7 +138,7 @@ class PlanSupervisor:
 
     def _update_shares(
         self, gateways: dict[int, int], clock: tuple[bytes, float], has_cells: bool, now_s: float
-    ) -> None:
+    ) -> Steps[None]:
         """In contention, the shares are on standby, and replace the previous ones at once."""
         (timebase_id, mesh_time_s), notice_s = clock, REVISION_NOTICE_S * has_cells
         effective_s = round(mesh_time_s) + notice_s
@@ -145,7 +154,7 @@ class PlanSupervisor:
         elif now_s >= self._review_due_s or inputs != self._reviewed_inputs:
             self._reviewed_inputs, self._review_due_s = inputs, now_s + self._review_interval_s
             self._review_interval_s = min(2 * self._review_interval_s, _REVIEW_INTERVAL_MAX_S)
-            refusal, plan = self._create_plan(template, now_s)
+            refusal, plan = yield from self._create_plan(template, now_s)
             self.state = refusal or ("cells" if has_cells else "contention")
         else:
             return
@@ -184,14 +193,14 @@ class PlanSupervisor:
             and (links[relay].frequency_count < FREQUENCY_COUNT_MIN or links[relay].timing_digest != digest)
         ]
 
-    def _create_plan(self, template: RelayPlan, now_s: float) -> tuple[str, CellPlan | None]:
+    def _create_plan(self, template: RelayPlan, now_s: float) -> Steps[tuple[str, CellPlan | None]]:
         """Return the plan, or the state that says why cells cannot work."""
         if self._list_unsupported_relays(now_s):
             return "unsupported", None
         survey, previous = self._table.create_survey(now_s), self._table.get_arrangement(self.shares)
         counts = [self._table.links[relay].frequency_count for relay in survey.relay_levels_db]
         frequency_count = min([FREQUENCY_COUNT_MAX, *counts])
-        plan = create_plan(
+        plan = yield from compute_plan(
             survey,
             max(self._demand.load_per_hour, _DESIGN_RATE_PER_HOUR * len(survey.handheld_levels_db)),
             frequency_count,

@@ -6,13 +6,14 @@ from collections.abc import Iterator, Mapping
 from random import Random
 from typing import NamedTuple
 
-from ridgemesh.radio.planning.annealing import is_accepted, list_temperatures
+from ridgemesh.radio.planning.annealing import Steps, is_accepted, list_temperatures
 from ridgemesh.radio.planning.survey import Survey
 from ridgemesh.radio.planning.trees import IDLE_HANDHELD_COUNT, Forest
 
 Conflicts = dict[int, defaultdict[int, float]]  # Symmetric, by the addresses of two relays.
 
 _STEPS_PER_RELAY = 1500
+_FLOWS_PER_YIELD, _MOVES_PER_YIELD = 500, 10_000
 _INITIAL_TEMPERATURE, _REVISION_TEMPERATURE = 5.0, 0.05
 _RATE_MIN_PER_S = 0.002  # Of a handheld. A plan for a light load keeps the frequencies that a peak needs.
 # The airtime of a message and its proof: from a handheld, to a handheld, and in each direction of a link.
@@ -49,7 +50,7 @@ def _iterate_flows(forest: Forest) -> Iterator[_Flow]:
             yield _Flow(owner, owner, address, weight, duty)
 
 
-def compute_conflicts(survey: Survey, forest: Forest) -> Conflicts:
+def compute_conflicts(survey: Survey, forest: Forest) -> Steps[Conflicts]:
     """Return the expected loss, in handhelds, if two relays have the same home frequency."""
     levels_db = {relay: dict(levels) for relay, levels in survey.relay_levels_db.items()}  # By receiver.
     for handheld in forest.cells:
@@ -61,7 +62,9 @@ def compute_conflicts(survey: Survey, forest: Forest) -> Conflicts:
     for flow in flows:
         duties[flow.sender][flow.owner] += flow.duty
     conflicts: Conflicts = {relay: defaultdict(float) for relay in forest.relays}
-    for victim in flows:
+    for index, victim in enumerate(flows):
+        if index % _FLOWS_PER_YIELD == 0:
+            yield
         signal_db = levels_db[victim.receiver][victim.sender]
         for sender, level_db in sorted(levels_db[victim.receiver].items()):
             loss = victim.weight / (1 + math.exp((signal_db - level_db - _CAPTURE_DB) / _CAPTURE_SCALE_DB))
@@ -91,7 +94,7 @@ def sum_conflicts(conflicts: Conflicts, frequencies: Mapping[int, int]) -> float
 
 def assign_frequencies(
     forest: Forest, conflicts: Conflicts, frequency_count: int, previous: Mapping[int, int], random: Random
-) -> dict[int, int]:
+) -> Steps[dict[int, int]]:
     """Return each relay's home frequency, found by simulated annealing. Leaving `previous` has a cost."""
     previous = {relay: frequency for relay, frequency in previous.items() if frequency < frequency_count}
     frequencies = {relay: previous.get(relay, random.randrange(frequency_count)) for relay in forest.relays}
@@ -107,7 +110,9 @@ def assign_frequencies(
     step_count = _STEPS_PER_RELAY * len(forest.relays)
     temperatures = list_temperatures(_REVISION_TEMPERATURE if previous else _INITIAL_TEMPERATURE, step_count)
     steps = zip(random.choices(moves, k=step_count), temperatures, strict=True)
-    for (address, frequency), temperature in steps:
+    for index, ((address, frequency), temperature) in enumerate(steps):
+        if index % _MOVES_PER_YIELD == 0:
+            yield
         current = frequencies[address]
         change = costs[address][frequency] - costs[address][current]
         if frequency != current and is_accepted(change, temperature, random):

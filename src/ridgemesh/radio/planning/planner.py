@@ -2,12 +2,13 @@
 
 from collections.abc import Mapping
 from random import Random
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 from ridgemesh.core.errors import InputError
 from ridgemesh.core.ports import FREQUENCY_COUNT_MAX
 from ridgemesh.radio.access.cells.plan import RelayPlan, encode_relay_plan, parse_relay_plan
 from ridgemesh.radio.access.cells.switch import FREQUENCY_COUNT_MIN
+from ridgemesh.radio.planning.annealing import Steps, run_steps
 from ridgemesh.radio.planning.appointments import choose_period_s, compute_utilization, iterate_appointments
 from ridgemesh.radio.planning.costs import PlannerSettings
 from ridgemesh.radio.planning.frequencies import assign_frequencies, compute_conflicts, sum_conflicts
@@ -44,7 +45,7 @@ def check_frequency_count(frequency_count: int) -> None:
         )
 
 
-def create_plan(
+def compute_plan(
     survey: Survey,
     load_per_hour: float,
     frequency_count: int,
@@ -53,15 +54,15 @@ def create_plan(
     version: int = 1,
     effective_s: float = 0.0,
     previous: Arrangement | None = None,
-) -> CellPlan:
+) -> Steps[CellPlan]:
     """With `previous`, change a parent or a frequency only for a gain that outweighs the disruption."""
     check_frequency_count(frequency_count)
     forest = Forest(survey, load_per_hour, settings)
     if previous:
         forest.restore_parents(previous.parents)
-    forest.optimize(random)
-    conflicts = compute_conflicts(survey, forest)
-    frequencies = assign_frequencies(
+    yield from forest.optimize(random)
+    conflicts = yield from compute_conflicts(survey, forest)
+    frequencies = yield from assign_frequencies(
         forest, conflicts, frequency_count, previous.frequencies if previous else {}, random
     )
     shares: dict[int, RelayPlan] = {}
@@ -71,6 +72,11 @@ def create_plan(
         shares |= _create_tree_shares(survey, forest, frequencies, template, random)
     cells = {handheld: cell.address for handheld, cell in forest.cells.items()}
     return CellPlan(shares, cells, sum_conflicts(conflicts, frequencies) / max(len(cells), 1))
+
+
+def create_plan(*arguments: Any, **options: Any) -> CellPlan:
+    """Run `compute_plan` to its end."""
+    return run_steps(compute_plan(*arguments, **options))
 
 
 def _create_tree_shares(

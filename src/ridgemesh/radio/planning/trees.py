@@ -7,7 +7,7 @@ from dataclasses import dataclass, field
 from random import Random
 
 from ridgemesh.radio.access.cells.plan import CHILD_COUNT_MAX
-from ridgemesh.radio.planning.annealing import is_accepted, list_temperatures
+from ridgemesh.radio.planning.annealing import Steps, is_accepted, list_temperatures
 from ridgemesh.radio.planning.costs import PlannerSettings, estimate_attempt_count
 from ridgemesh.radio.planning.survey import Survey
 
@@ -16,6 +16,7 @@ IDLE_HANDHELD_COUNT = 3  # Added to each cell's weight, because handhelds may en
 _ROUND_COUNT = 9
 _RESTORE_PASS_COUNT = 3  # A move can be impossible until another has been made.
 _STEPS_PER_RELAY = 40  # In each round.
+_MOVES_PER_YIELD = 500
 _INITIAL_TEMPERATURE, _REVISION_TEMPERATURE = 10.0, 0.5
 _SELECTION_HYSTERESIS = 0.1
 
@@ -162,7 +163,7 @@ class Forest:
             self._update_trees()
             self.select_cells()
 
-    def optimize(self, random: Random) -> None:
+    def optimize(self, random: Random) -> Steps[None]:
         """Alternate simulated annealing of the parents with the handhelds' selection of cells."""
         is_revision = any(relay.previous_parent for relay in self.relays.values())
         moves = [
@@ -176,7 +177,9 @@ class Forest:
         for temperature in list_temperatures(
             _REVISION_TEMPERATURE if is_revision else _INITIAL_TEMPERATURE, _ROUND_COUNT
         ):
-            for relay, parent in random.choices(moves, k=step_count):
+            for index, (relay, parent) in enumerate(random.choices(moves, k=step_count)):
+                if index % _MOVES_PER_YIELD == 0:
+                    yield
                 previous_parent, previous_cost = relay.parent, self.cost
                 assert previous_parent
                 if self.move_relay(relay, parent) and not is_accepted(
