@@ -58,3 +58,21 @@ busy machine, in ms. They include the salted ids, which need a key exchange per 
 | The last hour of the longest track | 1, 2, 1 | 34, 33, 23 |
 | The page check at each start | none | 660, 612, 465 |
 | The upgrade to schema 3, with that check | none | 2,231, 1,808, 1,945 |
+
+## Order by sequence alone
+
+**Problem.** The design asks for order from each author's incarnation and sequence, with concurrent orders shown as concurrent. That would delete `order_recovery.py` and `key_ages.py`.
+Four expected failures remain, and all four are between two coordinators of which neither had seen the other's order. This is an analysis of the code and its tests; nothing was built.
+
+| Option | Result |
+| --- | --- |
+| List concurrent orders by arrival | It passes the four, but an order that waited at a coordinator without an uplink then follows its own countermand, also with correct clocks. That case is far more common, and passing tests require the opposite. |
+| List them by key, with no round trip | A countermand from a slower clock stays before its order. Passing tests require the opposite too. |
+| Any other rule at the recipient | `test_delayed_order_stays_older_with_the_clock_readings_of_the_expected_failure` has the same observations as one expected failure and the reverse order, so no rule passes both. |
+| Each order names the unproven orders that its author had seen | Exact for one recipient, and usually free. A broadcast would have to name the pending orders of all 600. |
+| An incarnation in each record, for a lost database | 2 to 3 bytes on each first contact, and it does not detect a disk that is copied back, which today's exchange does. |
+| **Keep the order, and mark what is concurrent** | The next step. It deletes nothing. |
+
+Detection needs no bytes. A key exceeds all that its author has seen, so the author of the higher key finds the conflict: a peer's order to the same recipient arrives with a lower key, and is no resend.
+That coordinator can write a versioned record for the pair, which the console shows and the handheld receives. Two questions are open.
+A new coordinator that writes before its history has arrived would mark every earlier order. And an order status withholds the proof for a round trip, which through a carrier can take hours.

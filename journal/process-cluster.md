@@ -56,3 +56,12 @@ In the second, a shard was declared lost while it booted its nodes.
 
 The maximum lag was already reported, but it missed this case: timers ran on time between reads, while the frames waited in the sockets. The controller therefore also times a round trip through each shard's queue.
 A shard's silence now counts only after its nodes have booted, and in the observer's own heartbeats, so that a stalled observer does not blame its peer. None of this has been run on a region yet.
+
+### One machine
+
+A run on one machine kept the checker in the radio model's process. With 661 processes at 12,000/h on eight frequencies (cdafe74d, seed 5002), that process used 0.23 of a core.
+A quarter to a third of its busy time verified BLS proofs, at 2 to 7 ms each, and a slot in a cell has a guard of 35 ms. The command now forks the checker there too, and calls a run with several frequencies late from 35 ms.
+The demo and the tests keep the checker in their process, because they read it during the run.
+
+The nodes of that district used one core together: 0.4 for the handhelds, 0.3 for the 20 coordinators, 0.17 for the gateways and 0.04 for the relays.
+Every coordinator merges every message, so the coordinators' part grows with the square of a region's size.
