@@ -14,7 +14,7 @@ from support.command import create_command_district, raise_alert, set_disk_faili
 from support.coordinators import provision_coordinators, wait_for_equal_logs
 from support.membership import revoke_node
 from support.simulation import call_node
-from support.stream_log import has_second_copy
+from support.stream_log import has_second_copy, stop_nodes
 
 from ridgemesh.daemon.api import replication
 from ridgemesh.daemon.api.http_server import HttpServer
@@ -409,3 +409,15 @@ def test_message_that_only_one_coordinator_has_proven_reaches_its_peer(is_revoke
     simulation.restart_node(day)
     simulation.advance_time(900)
     assert night.store.find_inbox_id(handheld.address, message_id) == message_id
+
+
+@pytest.mark.parametrize(("is_peer_online", "timeout_s"), [(True, 2), (False, 10)])
+def test_first_order_does_not_wait_long_for_a_gateway_that_is_off(is_peer_online, timeout_s):
+    simulation = create_command_district(startup_s=0)
+    base, peer = simulation.coordinators
+    simulation.wait_until(lambda: all(node.node for node in (base, peer, *simulation.gateways)))
+    stop_nodes(simulation, *simulation.gateways, *[peer] * (not is_peer_online))
+    simulation.wait_until(lambda: all(node.node.has_uplink for node in (base, peer) if node.node))
+    order_id = submit_message(base, simulation.handhelds[0].address, "Return")
+    simulation.wait_until(lambda: not base.node.replica.commits.list_pending_keys(), timeout_s)
+    assert has_second_copy(simulation, base, order_id) == is_peer_online

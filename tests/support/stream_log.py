@@ -32,7 +32,7 @@ def has_second_copy(simulation, author, message_id):
     bodies = [
         body for node in simulation.coordinators if node is not author for body in list_log_bodies(node.store)
     ]
-    for gateway in simulation.gateways:
+    for gateway in (node for node in simulation.gateways if node.node):
         records = {}
         for part in list_stored_parts(gateway):
             records.setdefault(part[:4], set()).add(part)

@@ -109,6 +109,7 @@ class UplinkSession:
         self.hub_index = 0
         self.hub_id: bytes | None = None  # That of the last hub at which the session was ready.
         self.connection_count = 0
+        self.round_trip_s = 0.0  # From the last registration's answered request, with the hub's own delay.
         self.is_announce_due = False
         self._is_paced = is_paced
         self._identity = identity
@@ -210,6 +211,8 @@ class UplinkSession:
         self._probe_count = 0
         if self.is_ready:
             return
+        start_s = self._deadline_s - REGISTRATION_TIMEOUT_S
+        self.round_trip_s = now_s - (self._announced_at_s if is_latest and self._has_announced else start_s)
         is_tunnel_restored = is_latest and not self._needs_replay and self.hub_id in (None, hub_id)
         self._needs_replay = False
         if not self._has_announced and not (is_latest and self.hub_id == hub_id):

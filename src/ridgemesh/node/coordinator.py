@@ -200,7 +200,7 @@ class CoordinatorNode(BackboneEndpointNode):
             self.messenger.broadcasts.resend_broadcasts(outage_start_s, now_s)
             self._transport.query_missed_attachments(outage_start_s, now_s)
         self._online_at_s = now_s
-        self.replica.handle_uplink_ready(now_s)
+        self.replica.handle_uplink_ready(self._session.round_trip_s, now_s)
 
     def _acquire_outbox_lease(self, author: bytes, clocks_s: Mapping[float, float], now_s: float) -> bool:
         return self.replica.acquire_outbox_lease(author, clocks_s, now_s)

@@ -90,10 +90,10 @@ class ArbitratingReplica(StreamReplica):
         is_author = author == self._context.identity.address  # A peer's copy can expire later than its own.
         return delay_s + (CLOCK_TOLERANCE_S if is_author else 0)
 
-    def handle_uplink_ready(self, now_s: float) -> None:
+    def handle_uplink_ready(self, round_trip_s: float, now_s: float) -> None:
         if now_s >= self._first_reply_deadline_s + _FIRST_REPLY_TIME_S_MAX:  # It has not just reconnected.
             self._first_reply_deadline_s = now_s + _FIRST_REPLY_TIME_S_MAX
-        super().handle_uplink_ready(now_s)
+        super().handle_uplink_ready(round_trip_s, now_s)
 
     def receive_claim(self, sender: Member, content: bytes, now_s: float) -> None:
         self._detect_pause(now_s)

@@ -33,7 +33,7 @@ LAG_S_MAX = 2.0  # A current log stays so while it fetches the latest change.
 
 _UPLINK_TIMEOUT_S = 5.0  # After a start.
 _REPLY_TIMEOUT_S = 2.5
-# A first reply takes up to this many times as long as the registration at the hub, which is a round trip.
+# A first reply takes up to this many times as long as the round trip to the hub.
 # The request, the reply and a challenge of each take six, and the seventh is a margin.
 _REPLY_ROUND_TRIP_COUNT = 7
 _JOIN_TIMEOUT_S = 120.0
@@ -77,7 +77,7 @@ class StreamReplica:
         self._reassembler = MessageAssembler()
         self._failure_count = 0
         self._change_counts = log.change_count, log.message_change_count  # At the last numbering.
-        self._active_at_s = self._connected_at_s = self._adoption_due_s = now_s
+        self._active_at_s = self._adoption_due_s = now_s
         self._numbering_retry_s = self._heard_at_s = self._prompt_reply_deadline_s = -math.inf
         self._maintenance_due_s = now_s + HEARTBEAT_INTERVAL_S
         self._is_registered = False  # Ever since the boot.
@@ -110,13 +110,12 @@ class StreamReplica:
         return max((self.publisher.peers[peer].link.round_trip_s for peer in peers), default=0.0)
 
     def handle_uplink_connected(self, now_s: float) -> None:
-        self._connected_at_s = now_s
         if not self._is_registered and self.is_joining:
             self._reply_deadline_s = min(now_s + ROUND_TRIP_S_MAX, self._join_deadline_s)
 
-    def handle_uplink_ready(self, now_s: float) -> None:
+    def handle_uplink_ready(self, round_trip_s: float, now_s: float) -> None:
         self._is_registered = True
-        self.start_join(_REPLY_ROUND_TRIP_COUNT * (now_s - self._connected_at_s), now_s)
+        self.start_join(_REPLY_ROUND_TRIP_COUNT * round_trip_s, now_s)
 
     def start_join(self, reply_time_s: float, now_s: float) -> None:
         """Ask every peer and every store what this log has missed."""

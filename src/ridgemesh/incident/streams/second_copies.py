@@ -13,7 +13,7 @@ _REQUEST_INTERVAL_S = 0.5
 
 
 class SecondCopies:
-    """A wait ends when a gateway has stored the entry. If none can, a peer gets a few round trips to do so.
+    """A wait ends when a gateway or a peer has the entry. A peer is asked only while no gateway answers.
 
     `has_uplink()` is true while the uplink is ready, or is about to become so.
     """
@@ -24,9 +24,7 @@ class SecondCopies:
         self.timer_s = math.inf
         self._log, self._publisher, self._writer, self._has_uplink = log, publisher, writer, has_uplink
         self._waits: dict[bytes, tuple[int, float]] = {}  # The sequence number and the start, by key.
-        self._storable_at_s = (
-            -math.inf
-        )  # The last time at which a gateway or a first reply could be expected.
+        self._storable_at_s = -math.inf  # When a gateway or a first reply could last be expected.
 
     def add_wait(self, key: bytes, sequence: int, now_s: float) -> None:
         self._waits.setdefault(key, (sequence, now_s))
@@ -56,12 +54,12 @@ class SecondCopies:
             key: (sequence, start_s)
             for key, (sequence, start_s) in self._waits.items()
             if sequence not in writer.stored
-            and (may_store or sequence >= publisher.acknowledged_end)
+            and sequence >= publisher.acknowledged_end
             and now_s <= min(max(start_s, self._storable_at_s) + peer_timeout_s, start_s + _TIMEOUT_S)
             and (links or self._storable_at_s == now_s)
             and self._has_uplink()
         }
-        if self._waits and not may_store and now_s >= self.timer_s:
+        if self._waits and not writer.list_usable_gateways() and now_s >= self.timer_s:
             publisher.schedule_push(True, now_s, requests_acknowledgement=True)
         if now_s >= self.timer_s or not self._waits:
             self.timer_s = now_s + _REQUEST_INTERVAL_S if self._waits else math.inf

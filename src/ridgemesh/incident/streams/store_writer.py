@@ -66,6 +66,10 @@ class StoreWriter:
         has_refusal = any(not store.can_store for store in self._reader.stores.values())
         return not self._sealer.has_key or (has_refusal and not self.may_store)
 
+    def list_usable_gateways(self) -> list[int]:
+        stores = self._reader.stores.items() if self._sealer.has_key else ()
+        return [gateway for gateway, store in stores if store.is_responsive and store.can_store]
+
     def schedule_write(self, is_urgent: bool, now_s: float) -> None:
         self._write_due_s = min(self._write_due_s, now_s + (0 if is_urgent else ROUTINE_DELAY_S))
 
@@ -120,8 +124,8 @@ class StoreWriter:
                 if store := self._reader.stores.get(copy.gateway):
                     store.link.record_timeout()
                     self._reader.request_poll(copy.gateway, now_s)
-        usable = [g for g, store in self._reader.stores.items() if store.is_responsive and store.can_store]
-        for copy in self._copies if self._sealer.has_key else ():
+        usable = self.list_usable_gateways()
+        for copy in self._copies:
             if copy.request_id:
                 continue
             if copy.gateway not in usable:
