@@ -1,5 +1,7 @@
 """From radio statuses, through health reports, to the states in a coordinator's table."""
 
+import tomllib
+from pathlib import Path
 from random import Random
 from types import SimpleNamespace
 
@@ -52,7 +54,7 @@ def deliver_report(
     status |= {"queue_capacity_bytes": 1, "path": path, "neighbors": neighbors, "overload_percent": 0}
     status |= load
     modem = SimpleNamespace(is_connected=has_modem, readings=readings)
-    report = HealthSampler(modem, 0).create_report(status, now_s)
+    report = HealthSampler(modem, SimpleNamespace(key_epoch=7), 0).create_report(status, now_s)
     report += monitor.encode_changes(now_s) if monitor else b""
     report += encode_links(neighbors) if reporter == GATEWAY else b""
     table.receive_message(GATEWAY, ADDRESS.pack(reporter) + report, now_s)
@@ -159,3 +161,13 @@ def test_congested_router_names_the_site_that_limits_it(
         address: {"action": action, "call_sign": f"router{site}"}
         for address, (action, site) in expected_remedies.items()
     }
+
+
+def test_record_has_the_release_and_key_epoch_also_after_a_snapshot(table, roster):
+    """If this fails after a change of the version, update `RELEASE` in core/protocol.py."""
+    project = tomllib.loads((Path(__file__).parents[2] / "pyproject.toml").read_text())["project"]
+    replica = HealthTable(roster, 0)
+    for part in table.encode_snapshot(2):
+        replica.merge_snapshot_part(part, 2)
+    reports = [record["report"] for source in (table, replica) for record in source.list_records(2)]
+    assert {(report["release"], report["key_epoch"]) for report in reports} == {(project["version"], 7)}

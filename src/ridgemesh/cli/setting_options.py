@@ -38,6 +38,16 @@ def add_setting_options(command: Callable[..., None]) -> Callable[..., None]:
     return hub_option(modem_option(set_option(command)))
 
 
+def parse_assignment(assignment: str) -> tuple[str, str]:
+    """Return the setting of a `--set` option, and its value as TOML."""
+    match = re.fullmatch(r"\s*([\w.]+)\s*=\s*(.+?)\s*", assignment)
+    if match is None:
+        raise InputError(f"--set {assignment!r} is not SETTING=VALUE")
+    key, value = match.groups()
+    is_toml = re.fullmatch(r"""true|false|-?\d+(\.\d+)?|["'\[].*""", value)
+    return key, value if is_toml else format_toml_value(value)
+
+
 def format_settings(
     hubs: Sequence[str], modem: str, assignments: Sequence[str], roles: Iterable[Role]
 ) -> str:
@@ -45,13 +55,7 @@ def format_settings(
     values = {"radio.modem": format_toml_value(modem)}
     if hubs:
         values["backbone.hubs"] = format_toml_value(tuple(hubs))
-    for assignment in assignments:
-        match = re.fullmatch(r"\s*([\w.]+)\s*=\s*(.+?)\s*", assignment)
-        if match is None:
-            raise InputError(f"--set {assignment!r} is not SETTING=VALUE")
-        key, value = match.groups()
-        is_toml = re.fullmatch(r"""true|false|-?\d+(\.\d+)?|["'\[].*""", value)
-        values[key] = value if is_toml else format_toml_value(value)
+    values |= map(parse_assignment, assignments)
     address = None
     for role in sorted(set(roles)):
         if role in UPLINK_ROLES and "backbone.hubs" not in values:

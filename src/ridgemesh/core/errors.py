@@ -18,3 +18,7 @@ class MalformedPacketError(ValueError):
 
 class StorageError(OSError):
     """A durable write failed, so nothing that depends on it may be confirmed."""
+
+
+class RestartRequiredError(Exception):
+    """Ends a node for a remote command or a failed trial of settings. Its process then starts again."""

@@ -102,6 +102,13 @@ class NodeClient:
     def list_traces(self) -> list[dict[str, Any]]:
         return self._get_list("/traces", "traces")
 
+    def start_command(self, target: str, settings: str) -> dict[str, Any]:
+        """Restart a relay or gateway, with the TOML `settings` if any. `list_commands` has the result."""
+        return dict(self._post_json("/commands", {"to": target, "settings": settings}))
+
+    def list_commands(self) -> list[dict[str, Any]]:
+        return self._get_list("/commands", "commands")
+
     def list_console_urls(self) -> list[str]:
         """Return the web console's sign-in links: on loopback, then on `console.listen` if it is set."""
         status = self.get_status()

@@ -60,6 +60,13 @@ class Node:
     def list_traces(self, now_s: float) -> list[dict[str, Any]]:
         return []
 
+    def start_command(self, address: bytes, settings: str, now_s: float) -> None:
+        """Restart the relay or gateway at `address`, with the TOML `settings` unless that is empty."""
+        raise InputError("only a coordinator with RIDGEMESH_CERTIFICATES=1 can send a command")
+
+    def list_commands(self, now_s: float) -> list[dict[str, Any]]:
+        return []
+
     def get_status(self, now_s: float) -> dict[str, Any]:
         """Return a JSON-serializable description of the node's state."""
         raise NotImplementedError

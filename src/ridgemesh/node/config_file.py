@@ -60,6 +60,11 @@ def parse_config(text: str) -> NodeConfig:
     return _create_config(_parse_document(text))
 
 
+def change_config(config: NodeConfig, text: str) -> NodeConfig:
+    """Return `config` with the settings in the TOML `text`."""
+    return _create_config(_parse_document(format_config(config)) | _parse_document(text))
+
+
 def parse_shared_config(text: str, role: Role) -> NodeConfig:
     """Parse settings that a whole district shares, ignoring those that do not apply to `role`."""
     ignored_keys = {setting.key for setting in SETTINGS if role not in setting.roles}

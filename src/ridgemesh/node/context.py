@@ -3,7 +3,7 @@
 from collections.abc import Callable
 from dataclasses import dataclass, field
 from random import Random
-from typing import TYPE_CHECKING
+from typing import TYPE_CHECKING, Protocol
 
 from ridgemesh.core.arena import DEFAULT_STATE_BUDGET_BYTES
 from ridgemesh.core.ports import Flash, ModemPort, RadioParameters, UplinkPort
@@ -15,6 +15,22 @@ if TYPE_CHECKING:
     from sqlite3 import Connection
 
     from ridgemesh.messaging.clock import HostPort
+
+
+class HostControl(Protocol):
+    """What remote commands need of a relay's or gateway's host. Each `settings` is TOML."""
+
+    is_on_trial: bool  # The node runs with settings that the next start discards.
+
+    def has_settings(self, settings: str) -> bool:
+        """Return whether the node runs with `settings`. Raise `InputError` if it cannot."""
+
+    def prepare_trial(self, settings: str) -> None:
+        """Have only the next start use `settings`."""
+
+    def commit_trial(self) -> None: ...
+
+    def restart_node(self) -> None: ...
 
 
 @dataclass(frozen=True, slots=True)
@@ -40,6 +56,7 @@ class NodeContext:
     uplink: UplinkPort | None = None  # gateway, coordinator, outsider
     flash: Flash | None = None  # gateway
     log_flash: Flash | None = None  # gateway
+    control: HostControl | None = None  # relay, gateway; with certificates
     get_utc_s: Callable[[], float] = float  # gateway, whose uplink sets its clock. The default returns 0.
     custody_flash: Flash | None = None  # handheld, gateway; with `is_custody_enabled`
     read_presigned_announces: Callable[[int, int], bytes] | None = None  # gateway

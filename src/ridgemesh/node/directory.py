@@ -53,6 +53,7 @@ class ProvisionedNode:
     config: NodeConfig
     identity: Identity
     membership: Membership | None
+    is_on_trial: bool = False  # `config` is from a remote command, and is not saved yet.
 
 
 def generate_api_token() -> bytes:

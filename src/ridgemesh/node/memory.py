@@ -40,7 +40,12 @@ def measure_status(node: Node, context: NodeContext, now_s: float) -> dict[str, 
             context.custody_flash,
             context.membership.store,
         )
-        visited_ids = {id(context.membership.roster), id(context.read_presigned_announces), *map(id, ports)}
+        visited_ids = {
+            id(context.control),
+            id(context.membership.roster),
+            id(context.read_presigned_announces),
+            *map(id, ports),
+        }
         objects = _collect_objects([node], visited_ids)
         objects += _collect_objects(list(_iterate_static_data(set(map(type, objects)))), visited_ids)
         buffers = [bytes(value) for value in objects if type(value) in _BUFFER_TYPES]

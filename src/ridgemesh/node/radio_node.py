@@ -29,7 +29,7 @@ class RadioNode(Node):
         self.updater = self.UPDATER_TYPE(context, self.arena, self, now_s)
         self._roster = context.membership.roster
         self._short_address = context.membership.short_address
-        self._health = HealthSampler(context.modem, now_s)
+        self._health = HealthSampler(context.modem, context.membership, now_s)
 
     def _create_radio(self, network_type: type[NetworkT], now_s: float, **arguments: Any) -> NetworkT:
         context = self.context

@@ -1,4 +1,4 @@
-"""The routes that explain a gateway's filter, list the health of relays and gateways, and trace a node."""
+"""The routes that explain a gateway's filter, list the health of routers, and trace or command a node."""
 
 import re
 from pathlib import Path
@@ -8,7 +8,7 @@ from microdot import Request
 
 from ridgemesh.crypto.roster import Roster
 from ridgemesh.daemon.api.http_server import HttpServer
-from ridgemesh.daemon.api.request_schema import AdmissionQuery, TraceRequest
+from ridgemesh.daemon.api.request_schema import AdmissionQuery, CommandRequest, TraceRequest
 from ridgemesh.daemon.api.site_positions import SitePositions
 from ridgemesh.daemon.api.validation import parse_body, parse_query
 from ridgemesh.daemon.driver import NodeDriver
@@ -44,6 +44,19 @@ def register_operations_routes(
     async def list_traces(request: Request) -> dict[str, Any]:
         return {"traces": driver.node.list_traces(driver.get_time_s())}
 
+    async def start_command(request: Request) -> dict[str, Any]:
+        body = parse_body(request, CommandRequest)
+        driver.node.start_command(
+            resolve_address(body["to"], roster), body.get("settings", ""), driver.get_time_s()
+        )
+        driver.poll_node()
+        return driver.node.list_commands(driver.get_time_s())[0]
+
+    async def list_commands(request: Request) -> dict[str, Any]:
+        return {"commands": driver.node.list_commands(driver.get_time_s())}
+
+    server.post(f"{API_PREFIX}/commands")(start_command)
+    server.get(f"{API_PREFIX}/commands")(list_commands)
     server.get(f"{API_PREFIX}/admission")(explain_admission)
     server.get(f"{API_PREFIX}/health")(list_health_records)
     server.post(f"{API_PREFIX}/traces")(start_trace)

@@ -49,6 +49,11 @@ class MembershipRequest(TypedDict):
     hex: Text
 
 
+class CommandRequest(TypedDict, total=False):
+    to: Required[Text]
+    settings: Text
+
+
 class TraceRequest(TypedDict):
     to: Text
 

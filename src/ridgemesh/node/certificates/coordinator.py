@@ -1,10 +1,15 @@
-"""A coordinator that holds every certificate."""
+"""A coordinator that holds every certificate, and sends remote commands."""
 
+from typing import Any
+
+from ridgemesh.backbone.member_channel import Message, MessageType
 from ridgemesh.core.arena import Arena
 from ridgemesh.node.certificates.backbone_exchange import BackboneExchange
 from ridgemesh.node.certificates.updater import StatementUpdater
 from ridgemesh.node.context import NodeContext
 from ridgemesh.node.coordinator import CoordinatorNode
+from ridgemesh.node.health.trace import TRACE_RESULT, TraceResult
+from ridgemesh.node.remote.commander import RemoteCommander
 
 
 class CertifiedCoordinatorNode(CoordinatorNode):
@@ -14,3 +19,27 @@ class CertifiedCoordinatorNode(CoordinatorNode):
         super().__init__(context, now_s)
         self.updater = StatementUpdater(context, Arena(StatementUpdater.STATE_BYTES), self, now_s)
         self._updates = BackboneExchange(self.updater, self._session)
+        self._commander = RemoteCommander(context, self._send_command)
+
+    def start_command(self, address: bytes, settings: str, now_s: float) -> None:
+        self._commander.start_command(address, settings, now_s)
+
+    def list_commands(self, now_s: float) -> list[dict[str, Any]]:
+        return self._commander.list_commands(now_s)
+
+    def get_timer(self) -> float:
+        return min(super().get_timer(), self._commander.timer_s)
+
+    def handle_timer(self, now_s: float) -> None:
+        self._commander.handle_timer(now_s)
+        super().handle_timer(now_s)
+
+    def _send_command(self, data: bytes, now_s: float) -> None:
+        self._channel.send_to_members(self._list_gateways(), MessageType.TRACE, data, now_s)
+
+    def _receive_message(self, message: Message, now_s: float) -> None:
+        is_trace = message.message_type == MessageType.TRACE
+        if is_trace and TRACE_RESULT.unpack_from(message.content)[1] == TraceResult.REPLY:
+            self._commander.receive_reply(message.content[TRACE_RESULT.size :], now_s)
+        else:
+            super()._receive_message(message, now_s)

@@ -18,10 +18,13 @@ from ridgemesh.node.certificates.packets import (
     encode_certificate_payload,
     parse_certificate_payload,
 )
-from ridgemesh.node.certificates.updater import StatementUpdater
+from ridgemesh.node.certificates.relay import CertifiedRouterNode
+from ridgemesh.node.config import ROUTER_ROLES
 from ridgemesh.node.context import NodeContext
 from ridgemesh.node.gateway import GatewayNode
+from ridgemesh.node.health.trace import TraceResult
 from ridgemesh.node.names import resolve_address
+from ridgemesh.node.remote.messages import MARKER, parse_endpoints
 from ridgemesh.node.updates.radio_distributor import compute_payload_bytes_max
 from ridgemesh.radio.fragments import fragment_packet
 from ridgemesh.radio.wire.addresses import parse_addresses
@@ -36,10 +39,7 @@ VERDICT_INTERVAL_S = 60.0  # In each, a handheld gets one verdict for its packet
 _MASK_ADDRESS_COUNT = 256  # The handhelds of one block have different bits.
 
 
-class CertifiedGatewayNode(GatewayNode):
-    UPDATER_TYPE = StatementUpdater
-
-    updater: StatementUpdater
+class CertifiedGatewayNode(CertifiedRouterNode, GatewayNode):
     updates: BackboneExchange
 
     def __init__(self, context: NodeContext, now_s: float) -> None:
@@ -63,6 +63,23 @@ class CertifiedGatewayNode(GatewayNode):
             )
             self._send_verdict(address, verdict, False, packet.is_emergency, now_s)
         return self._is_unadmitted(packet.source) or super()._receive_packet(packet, now_s)
+
+    def answer_trace_request(self, coordinator: int, request: bytes, now_s: float) -> None:
+        if not request.startswith(MARKER):
+            super().answer_trace_request(coordinator, request, now_s)
+            return
+        _, target = parse_endpoints(request)
+        if target == self._short_address and (reply := self._executor.receive_command(request, now_s)):
+            self._forward_report(target, reply, now_s)
+        elif self._roster.get_role(target) in ROUTER_ROLES and len(self.radio.list_route(target)) > 1:
+            self.radio.send_packet(Packet(PacketKind.HEALTH, UPLINK_ADDRESS, target, request), now_s)
+
+    def _forward_report(self, reporter: int, payload: bytes, now_s: float) -> None:
+        if not payload.startswith(MARKER):
+            super()._forward_report(reporter, payload, now_s)
+            return
+        with suppress(MalformedPacketError):
+            self._send_trace_result(parse_endpoints(payload)[0], reporter, TraceResult.REPLY, payload, now_s)
 
     def _is_unadmitted(self, address: int) -> bool:
         roster = self.updater.roster

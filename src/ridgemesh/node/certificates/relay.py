@@ -1,8 +1,36 @@
 """A relay that follows the statement. It needs a certificate only to grant its holder a new key."""
 
 from ridgemesh.node.certificates.updater import StatementUpdater
-from ridgemesh.node.relay import RelayNode
+from ridgemesh.node.context import NodeContext
+from ridgemesh.node.relay import RelayNode, RouterNode
+from ridgemesh.node.remote.executor import CommandExecutor
+from ridgemesh.node.remote.messages import MARKER
 
 
-class CertifiedRelayNode(RelayNode):
+class CertifiedRouterNode(RouterNode):
+    """What relays and gateways share: the statement, and remote commands."""
+
     UPDATER_TYPE = StatementUpdater
+
+    updater: StatementUpdater
+
+    def __init__(self, context: NodeContext, now_s: float) -> None:
+        self._executor = CommandExecutor(context, now_s)
+        super().__init__(context, now_s)
+
+    def _get_router_timer(self) -> float:
+        return min(super()._get_router_timer(), self._executor.timer_s)
+
+    def _handle_router_timer(self, now_s: float) -> None:
+        self._executor.handle_timer(now_s)
+        super()._handle_router_timer(now_s)
+
+    def _answer_probe(self, probe: bytes, now_s: float) -> None:
+        if not probe.startswith(MARKER):
+            super()._answer_probe(probe, now_s)
+        elif reply := self._executor.receive_command(probe, now_s):
+            self._send_health_packet(reply, now_s)
+
+
+class CertifiedRelayNode(CertifiedRouterNode, RelayNode):
+    pass

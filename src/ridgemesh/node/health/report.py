@@ -6,6 +6,8 @@ from typing import Any, NamedTuple
 
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.core.ports import ModemPort
+from ridgemesh.core.protocol import RELEASE
+from ridgemesh.node.membership import Membership
 
 GATEWAY_INTERVAL_S = 60.0
 # A relay's report waits for other upward traffic, whose frame it shares, until the maximum.
@@ -13,7 +15,7 @@ RELAY_INTERVAL_MIN_S = 600.0
 RELAY_INTERVAL_MAX_S = 900.0
 
 ADDRESS = struct.Struct(">H")
-REPORT = struct.Struct(">HHBBBBBbH")
+REPORT = struct.Struct(">HHBBBBBbHHH")
 NO_MODEM = 0xFFFF  # In a report's `parent` field.
 NO_MARGIN = -128
 AIRTIME_STEPS_PER_PERCENT = 4
@@ -23,6 +25,7 @@ _FLAG = 0x8000  # In a link: the neighbor is lost.
 _FAILED_RECEIVER_FLAG = 0x4000
 _FLASH_FAILED_FLAG = 0x80
 _BATTERY_PERCENT_CODE_MAX = 101
+_RELEASE_BASE = 40
 _ANSWER_LINK_COUNT = 8
 _LINK_SILENCE_MAX_S = 600
 
@@ -39,6 +42,8 @@ class HealthReport(NamedTuple):
     overload_percent: int  # Of about the last ten minutes, in which the node held its senders back.
     parent_margin_db: int
     battery_code: int  # 0: unknown; 1 to 101: the percentage plus 1; above that, millivolts.
+    release_code: int  # The three numbers of the release, in base `_RELEASE_BASE`.
+    key_epoch: int
 
     @property
     def queue_percent(self) -> int:
@@ -47,6 +52,10 @@ class HealthReport(NamedTuple):
     @property
     def has_flash_failed(self) -> bool:
         return self.queue_code >= _FLASH_FAILED_FLAG
+
+    @property
+    def release(self) -> str:
+        return ".".join(str(self.release_code // _RELEASE_BASE**power % _RELEASE_BASE) for power in (2, 1, 0))
 
     def get_battery(self) -> dict[str, float | None]:
         code, is_voltage = self.battery_code, self.battery_code > _BATTERY_PERCENT_CODE_MAX
@@ -70,6 +79,11 @@ class LinkMargin(NamedTuple):
 
 def _encode_margin(margin_db: float | None) -> int:
     return NO_MARGIN if margin_db is None else max(min(round(margin_db), 127), -127)
+
+
+def _encode_release(release: str) -> int:
+    major, minor, patch = map(int, release.split("."))
+    return (major * _RELEASE_BASE + minor) * _RELEASE_BASE + patch
 
 
 def _encode_battery(modem: ModemPort) -> int:
@@ -111,9 +125,10 @@ def split_requester(payload: bytes) -> tuple[int, bytes]:
 
 
 class HealthSampler:
-    def __init__(self, modem: ModemPort, now_s: float) -> None:
+    def __init__(self, modem: ModemPort, membership: Membership, now_s: float) -> None:
         self.has_flash_failed = self.is_unheard = False
         self._modem = modem
+        self._membership = membership
         self._booted_at_s = self._sampled_at_s = now_s
         self._airtime_s = 0.0
         self._drop_count = 0
@@ -142,6 +157,8 @@ class HealthSampler:
             *(min(value, 0xFF) for value in values),
             _encode_margin(next(margins_db, None)),
             _encode_battery(self._modem),
+            _encode_release(RELEASE),
+            self._membership.key_epoch,
         )
 
     def create_answer(self, probe: bytes, radio_status: dict[str, Any], now_s: float) -> bytes:

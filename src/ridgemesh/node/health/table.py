@@ -24,7 +24,7 @@ _UPTIME = struct.Struct(">I")
 # short address, seconds since its last frame, is lost, has a failed receiver, reporting gateway (0 if none),
 # report age, report
 _SNAPSHOT_ENTRY = struct.Struct(f">HI??HI{REPORT.size}s")
-_ENTRIES_PER_PART = 15  # Keeps a packet within the backbone's MTU.
+_ENTRIES_PER_PART = 13  # Keeps a packet within the backbone's MTU.
 _SILENCE_TIMEOUTS_S = {Role.GATEWAY: 3.2 * GATEWAY_INTERVAL_S, Role.RELAY: RELAY_SILENCE_TIMEOUT_S}
 # Evidence up to this much after a node's last known frame may predate its stop: the observer can have
 # missed a frame, and a report can have been in transit.
@@ -43,6 +43,8 @@ def format_report(roster: Roster, report: HealthReport) -> dict[str, Any]:
         "queue_percent": report.queue_percent,
         "drop_count": report.drop_count,
         "overload_percent": report.overload_percent,
+        "release": report.release,
+        "key_epoch": report.key_epoch,
         **report.get_battery(),
     }
 

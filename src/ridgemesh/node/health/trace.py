@@ -25,6 +25,7 @@ _TRACE_COUNT_MAX = 32
 class TraceResult(IntEnum):
     ROUTE = 0  # The short addresses from the gateway to the target follow.
     ANSWER = 1  # The target's report follows.
+    REPLY = 2  # The target's reply to a remote command follows.
 
 
 @dataclass(slots=True)

@@ -53,6 +53,7 @@ export function createAlertActions(alert) {
 /** A teammate's acknowledgement or proof does not mean that a coordinator has the SOS. */
 export function describeOwnAlert({ acknowledgements, deliveries }, { status, command }) {
   if (status.membership?.is_revoked) return ["danger", "This device is revoked, so your SOS reaches nobody."];
+  if (status.membership?.admission?.text) return ["danger", status.membership.admission.text];
   const isCommandMissing = deliveries.some(
     (delivery) => delivery.address === command?.address && !delivery.proven_at_s,
   );

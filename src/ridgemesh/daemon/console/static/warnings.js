@@ -25,6 +25,7 @@ function listWarnings({ custody, membership, messages, radio, uplink, daemon, in
         `You carry an emergency message from ${name}. Command has not received it yet. ` +
         (radio.has_uplink || custody.through ? "It is being sent." : "Move toward coverage, or report it by voice."),
     })),
+    !membership?.is_revoked && membership?.admission?.text && { text: membership.admission.text },
     createNetworkWarning(),
     ...messages.warnings.map((text) => ({ text })),
     ...(membership?.alerts ?? []).map(({ text }) => ({ text })),

@@ -1,0 +1,1 @@
+"""Signed commands by which a coordinator restarts a relay or gateway, or changes its settings."""
