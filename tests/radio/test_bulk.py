@@ -34,12 +34,12 @@ def test_later_texts_precede_bulk_packets(mesh, is_upward):
     ]
     texts = [create_packet(mesh, is_upward, index.to_bytes(40), is_bulk=False) for index in range(3)]
     assert all(map(sender.send_packet, bulk_packets + texts))
-    mesh.advance_time(240)
+    mesh.advance_time(480)
     received = [packet for packet in recipient.packets if packet in bulk_packets + texts]
     assert sorted(received[:3]) == sorted(texts) and sorted(received[3:]) == sorted(bulk_packets)
 
 
-@pytest.mark.parametrize(("is_upward", "interval_s"), [(True, 60), (False, 30)])
+@pytest.mark.parametrize(("is_upward", "interval_s"), [(True, 120), (False, 30)])
 def test_bulk_packets_progress_slowly_behind_a_permanent_backlog(mesh, is_upward, interval_s):
     (sender, recipient), start_index = get_endpoints(mesh, is_upward), len(mesh.frames)
     for index in range(300):

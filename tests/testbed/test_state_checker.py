@@ -41,9 +41,8 @@ def test_table_outside_the_arena_breaks_p3(role, name, table):
     assert [(violation["promise"], violation["node"]) for violation in violations] == [("P3", name)]
 
 
-def test_routers_keep_a_margin_below_the_limits(monkeypatch):
-    """A loaded district adds about 1,000 bytes to this measurement, and a real process about 770."""
-    monkeypatch.setenv("RIDGEMESH_STREAM_LOG", "1")
+def test_routers_keep_a_margin_below_the_limits():
+    """A loaded district adds about 1,400 bytes to this measurement, and a real process about 770."""
     simulation = create_simulation(relay_count=1, radio={"frequency_count": 8})
     for node in simulation.gateways + simulation.relays:
         state, role = node.host.measure_status()["state"], node.host.role

@@ -2,6 +2,7 @@
 
 A bulk packet waits until no other packet of the node is unacknowledged, and for an interval that grows with
 the load of the channel. It never waits longer than the longest interval, so a transfer always progresses.
+journal/traffic-classes.md has what other packets still lose to it.
 """
 
 from collections.abc import Iterable
@@ -10,14 +11,14 @@ from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.context import RadioContext
 from ridgemesh.radio.link.queue import QueueEntry, compute_age_s
 
-BULK_BYTES_MAX = 1000  # Of a queue, with the entries' headers. The longest packet takes 725.
+BULK_BYTES_MAX = 1000  # Of a queue, with the entries' headers. The longest packet takes about 740.
 
 # The longest frame with one packet lasts 1.2 s, so bulk takes 4% of a saturated relay's time.
 _RELAY_INTERVAL_MAX_S = 30.0
-_HANDHELD_INTERVAL_MAX_S = 60.0
+_HANDHELD_INTERVAL_MAX_S = 120.0  # The five fragments of the longest packet leave within its lifetime.
 # Bulk frames count as load themselves, so they alone keep the channel little busier than the first share.
-_UNPACED_BUSY_SHARE = 0.2
-_SATURATED_BUSY_SHARE = 0.5
+_UNPACED_BUSY_SHARE = 0.08
+_SATURATED_BUSY_SHARE = 0.25
 
 
 def compute_bulk_due_s(
