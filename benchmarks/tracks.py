@@ -8,6 +8,7 @@ With --check, the walks then end, and every coordinator must get every fix withi
 
 import math
 import time
+from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from random import Random
@@ -68,6 +69,7 @@ def simulate_district(seed, interval_s, text_load, should_check, **settings):
                 Walker(simulator, simulator.hosts[node["name"]], interval_s, locate, delay_s=delay_s)
             )
     fix_times_s, ages_s = dict.fromkeys((walker.address for walker in walkers), 0), []
+    causes = Counter()
 
     def record_event(name, event):
         if name == coordinators[0].name and isinstance(message := event.message, InboxMessage):
@@ -77,6 +79,10 @@ def simulate_district(seed, interval_s, text_load, should_check, **settings):
     for at_s in range(options.warmup, options.warmup + options.duration, SAMPLE_INTERVAL_S):
         scheduler.run_until(at_s)
         ages_s += (coordinators[0].get_utc_s() - time_s for time_s in fix_times_s.values())
+        old_walkers = (
+            w for w, age_s in zip(walkers, ages_s[-len(walkers) :], strict=True) if age_s >= FRESH_AGE_S
+        )
+        causes.update(walker.explain_old_position(FRESH_AGE_S) for walker in old_walkers)
     report = simulator.run_scenario()
     text_count = report["messages"]["measured"]
     line = f"seed {seed}: {text_count} texts, {report['on_time_share']:.2%} on time"
@@ -87,6 +93,7 @@ def simulate_district(seed, interval_s, text_load, should_check, **settings):
         line += ", age p50/p90/p99 " + "/".join(
             f"{min(percentiles_s[n - 1], 9999):.0f}" for n in (50, 90, 99)
         )
+        line += "".join(f", {cause} {count / len(ages_s):.2%}" for cause, count in causes.most_common())
     if should_check:
         for walker in walkers:
             walker.has_fix = False

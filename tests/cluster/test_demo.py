@@ -9,9 +9,10 @@ from types import SimpleNamespace
 
 import click
 import pytest
-from support.processes import TIMEOUT_S, run_command, start_command
+from support.processes import TIMEOUT_S, run_command, start_command, wait_until
 
 from ridgemesh.cli import demo as demo_command
+from ridgemesh.daemon.search_client import SearchClient
 from ridgemesh.testbed.cluster.demo import DEMO_STAGES
 
 pytestmark = pytest.mark.slow
@@ -58,6 +59,9 @@ def test_kept_demo_accepts_commands_until_interrupted():
             == 0
         )
         assert "Radio check" in run_command("inbox", "--node", directory / "base").stdout
+        client = SearchClient(directory / "base")
+        wait_until(lambda: client.measure_coverage()["segments"][0]["swept_share"] > 0.1)
+        assert "team Hasty" in run_command("segment", "list", "--node", directory / "base").stdout
         demo.send_signal(signal.SIGINT)
         assert demo.wait(TIMEOUT_S) == 0
     assert not directory.exists()

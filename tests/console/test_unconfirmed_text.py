@@ -2,7 +2,7 @@
 
 import pytest
 from playwright.sync_api import expect
-from support.browser import click_button, click_link
+from support.browser import click_button, click_link, drop_responses, send_text
 from support.processes import wait_until
 
 pytestmark = pytest.mark.browser
@@ -20,6 +20,15 @@ def test_unconfirmed_text_survives_further_typing_and_a_closed_page(start_node, 
     page = context.new_page()
     page.goto(url)
     assert "Leave the gully" in page.get_by_label("Message", exact=True).input_value()
+    expect(page.locator("#draft-note")).to_contain_text("has not been sent")
+
+
+def test_text_without_a_response_is_marked_as_sent_once_the_node_shows_it(start_node, open_console):
+    page = open_console(start_node("Base")[1])
+    click_link(page, "Team 1")
+    drop_responses(page, "outbox")
+    send_text(page, "Leave the gully")
+    expect(page.locator("#draft-note")).to_contain_text("was sent after all")
 
 
 def type_during_request(page, keys):

@@ -48,7 +48,6 @@ def test_location_option_reads_the_point(text, expected):
         "46 33 30",
         "33.499′ N, 50.113′ E",
         "46° 30″ N, 7° 7″ E",
-        "46 33.499 7 50.113",
         "46, 33.499, 7, 50.113",
     ],
 )

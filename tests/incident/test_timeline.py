@@ -15,6 +15,7 @@ from support.simulation import create_simulation
 
 from ridgemesh.core.errors import InputError
 from ridgemesh.incident.archive import remove_positions
+from ridgemesh.incident.callouts import answer_callout
 from ridgemesh.incident.groups import GroupService
 from ridgemesh.incident.incidents import close_incident, open_incident, resolve_incident
 from ridgemesh.incident.sos import SosService
@@ -224,3 +225,33 @@ def test_commands_export_and_archive_an_incident_and_the_logs_still_converge(tmp
             assert len(node.client.list_track("handheld0")) == track_length
             assert node.client.list_positions() == positions
             assert node.get_log_status()["rejected_entry_count"] == 0
+
+
+def test_answer_names_its_callout_and_the_search_finds_a_callout_and_a_coordinate(simulation):
+    day, handheld = simulation.coordinators[0], simulation.handhelds[0]
+    open_incident(day.node.messenger, "Lost hiker")
+    run_step(
+        simulation, day, GroupService(day.node.messenger).send_group_message, None, "Muster", is_callout=True
+    )
+    run_step(
+        simulation, handheld, answer_callout, handheld.node.messenger, handheld.store.list_inbox()[0], 900
+    )
+    send_message(
+        simulation, handheld, COMMAND_RECIPIENT, Marker(MarkerKind.CLUE, Location(46.55832, 7.83521), "Hat")
+    )
+    for search, expected_text in (
+        ("call-out", "Muster"),
+        ("coming", "Coming in 15 minutes (to “Muster”)"),
+        ("32T MS 10719 56742", "Hat"),
+        ("46.55832, 7.83521", "Hat"),
+    ):
+        assert [event[3] for event in list_events(day, search=search)] == [expected_text]
+
+
+def test_start_of_an_incident_is_neither_dropped_nor_in_the_future(simulation):
+    messenger, utc_s = simulation.coordinators[0].node.messenger, simulation.coordinators[0].host.get_utc_s()
+    assert open_incident(messenger, "Hiker", utc_s - 60) == open_incident(messenger, "Hiker", utc_s - 60)
+    with pytest.raises(InputError, match="already open"):
+        open_incident(messenger, "Hiker", utc_s - 600)
+    with pytest.raises(InputError, match=r"^that time is in the future"):
+        open_incident(messenger, "Climber", utc_s + 600)

@@ -33,6 +33,14 @@ class Walker:
         self._settings, self._node = (recipient, interval_s), None
         self._scheduler.call_at(self._scheduler.now_s + delay_s, self._offer_fix, None)
 
+    def explain_old_position(self, age_s):
+        """Return why a coordinator may have no position that is newer than `age_s`."""
+        if not self._node.radio.has_uplink:
+            return "no route"
+        return (
+            "slowed" if self.fixes[-1].time_s - self._reporter._reported_s >= age_s - 30 else "lost or queued"
+        )
+
     def list_missing_fixes(self, points):
         """Return the fixes that `points` lack, or have with a greater error than is stated."""
         points = {point.time_s: point for point in points}

@@ -5,6 +5,7 @@ import secrets
 import shlex
 import sys
 import time
+from contextlib import AsyncExitStack
 from typing import TYPE_CHECKING
 
 import click
@@ -67,10 +68,12 @@ async def _print_filter_counts(cluster: "Cluster") -> None:
 def _print_usage_hint(cluster: "Cluster") -> None:
     program = shlex.join([sys.executable, "-m", "ridgemesh"] if sys.argv[0].endswith(".py") else sys.argv[:1])
     click.echo(
-        "\nThe district runs until Ctrl-C, which also deletes it. In another terminal:\n"
+        "\nalpha and bravo now sweep a segment, with simulated GPS. The console's Search tab shows it.\n"
+        "The district runs until Ctrl-C, which also deletes it. In another terminal:\n"
         f"  cd {shlex.quote(str(cluster.directory))}\n"
         f"  {program} send --node alpha --wait base 'Radio check'\n"
         f"  {program} inbox --node base\n"
+        f"  {program} segment list --node base\n"
         f"  {program} console --node base\n"
         f"  {program} status --node north"
     )
@@ -79,13 +82,14 @@ def _print_usage_hint(cluster: "Cluster") -> None:
 async def _run_demo(should_keep: bool) -> None:
     from ridgemesh.daemon.tasks import wait_for_stop_signal
     from ridgemesh.testbed.cluster.demo import DEMO_STAGES, DEMO_TOPOLOGY, create_demo_scenario
+    from ridgemesh.testbed.cluster.demo_search import start_demo_search
     from ridgemesh.testbed.cluster.run import open_cluster
 
     scenario = create_demo_scenario(seed=secrets.randbits(128))
     click.echo(
         f"Starting {len(scenario.roles)} node processes on a simulated radio channel:\n\n{DEMO_TOPOLOGY}\n"
     )
-    async with open_cluster(scenario) as cluster:
+    async with open_cluster(scenario) as cluster, AsyncExitStack() as resources:
         click.echo(
             f"Strangers announce {scenario.backbone.announces_per_s:g} times a second on the backbone.\n"
             "The times of the first two messages include the cold start of the mesh.\n"
@@ -94,6 +98,7 @@ async def _run_demo(should_keep: bool) -> None:
             await asyncio.gather(*(_exchange_message(cluster, *message) for message in stage.items()))
         await _print_filter_counts(cluster)
         if should_keep:
+            await start_demo_search(cluster, resources)
             # The hint invites Ctrl-C, so it is printed after the signal handlers are installed.
             asyncio.get_running_loop().call_soon(_print_usage_hint, cluster)
             await wait_for_stop_signal()

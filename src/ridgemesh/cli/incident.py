@@ -20,6 +20,7 @@ from ridgemesh.cli.output import (
     print_record,
     print_records,
 )
+from ridgemesh.cli.person import format_person
 from ridgemesh.core.errors import InputError
 from ridgemesh.crypto.roster import Role
 from ridgemesh.daemon.api.timeline import format_incident
@@ -28,6 +29,7 @@ from ridgemesh.daemon.feeds.gpx import generate_gpx
 from ridgemesh.daemon.feeds.timeline import TIMELINE_GENERATORS, describe_event, generate_csv, generate_html
 from ridgemesh.daemon.feeds.tracks import TrackQuery
 from ridgemesh.daemon.incident_schema import IncidentRecord
+from ridgemesh.daemon.search_client import SearchClient
 from ridgemesh.incident import incidents
 from ridgemesh.incident.archive import remove_positions
 from ridgemesh.incident.timeline import Timeline, TimelineEvent
@@ -100,11 +102,11 @@ def open_incident(words: tuple[str, ...], directory: Path, time_text: str | None
 @_time_option
 @json_option
 def close_incident(name: str | None, directory: Path, time_text: str | None, as_json: bool) -> None:
-    """Close an incident at every coordinator. It warns of each SOS that stays open, and of overdue teams."""
+    """Close an incident at every coordinator. It warns of each SOS, team and person that is still open."""
     time_s = None if time_text is None else parse_time("--at", time_text)
     with _open_timeline(_load_coordinator(directory), name) as timeline:
         incident_id = timeline.incident.incident_id.hex()
-    client = NodeClient(directory)
+    client = SearchClient(directory)
     print_record(client.close_incident(incident_id, time_s), _format_incident, as_json)
     for alert in client.list_sos_alerts():
         if alert["state"] in ("open", "acknowledged"):
@@ -112,6 +114,9 @@ def close_incident(name: str | None, directory: Path, time_text: str | None, as_
     for team in client.list_teams():
         if team["state"] == "overdue":
             click.echo(f"Warning: {escape_text(team['name'])} is overdue.", err=True)
+    for person in client.get_resource("/people")["people"]:
+        if person["status"] != "signed_out":
+            click.echo(f"Warning: not signed out: {format_person(person)}", err=True)
 
 
 @command.command("list")

@@ -6,6 +6,8 @@ from ridgemesh.daemon.incident_schema import PeerRecord
 from ridgemesh.daemon.schema import InboxRecord, OutboxRecord
 from ridgemesh.node.validation import Names, Number, Text
 
+UPLOAD_BYTES_MAX = 16 * 2**20
+
 
 class MarkerRequest(TypedDict):
     kind: Text

@@ -280,6 +280,7 @@ class NodeService:
         from ridgemesh.daemon.api.browser_position import BrowserPosition
         from ridgemesh.daemon.api.field import FieldApi
         from ridgemesh.daemon.api.incident import IncidentApi
+        from ridgemesh.daemon.api.search import register_search_routes
         from ridgemesh.daemon.api.teams import TeamApi
         from ridgemesh.daemon.api.timeline import TimelineApi
         from ridgemesh.daemon.console.routes import Console
@@ -294,7 +295,8 @@ class NodeService:
         incident_api = IncidentApi(server, mailbox, position.get_fix, host)
         TimelineApi(server, mailbox, self._provisioned.layout.database)
         FieldApi(server, mailbox, incident_api.find_own_position)
-        TeamApi(server, mailbox, self._provisioned.config.overdue_after_s)
+        teams = TeamApi(server, mailbox, self._provisioned.config.overdue_after_s)
+        register_search_routes(server, mailbox, self._provisioned.layout.database, teams.read_accountability)
 
     def _get_congestion_level(self) -> float:
         status = self._driver.node.get_status(self._driver.get_time_s())

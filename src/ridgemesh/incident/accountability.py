@@ -1,12 +1,15 @@
 """When each member and each present team was last heard."""
 
+import math
 from collections import defaultdict
 from collections.abc import Collection
 from typing import NamedTuple
 
 from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES, Member, Role
 from ridgemesh.incident.assignments import list_other_assigned_members
+from ridgemesh.incident.search.people import PersonStatus, read_people
 from ridgemesh.incident.team_status import (
+    INACTIVE_AFTER_S,
     TeamState,
     TeamStatus,
     list_callout_times_s,
@@ -14,6 +17,9 @@ from ridgemesh.incident.team_status import (
     list_team_statuses,
 )
 from ridgemesh.messaging.context import MessagingContext
+from ridgemesh.messaging.store.groups import list_declining_members
+
+_DEPARTURE_S_MAX = 2 * 3600  # A radio may stay on for this long after its person has left.
 
 
 class MemberStatus(NamedTuple):
@@ -33,6 +39,10 @@ class Accountability:
         self._callout_times_s = list_callout_times_s(context)
         self._utc_s = context.get_utc_s()
         self._overdue_after_s = overdue_after_s
+        self.people = read_people(context.store) if context.incident_log else {}
+        self._declined_times_s = list_declining_members(context.store, self._utc_s - INACTIVE_AFTER_S)
+        if any(person.status is not PersonStatus.SIGNED_OUT for person in self.people.values()):
+            self._callout_times_s = {}  # A radio with which nobody has signed in was never issued.
         self.members = [
             MemberStatus(
                 member,
@@ -58,6 +68,11 @@ class Accountability:
             teams.append((team, statuses))
         return teams
 
+    def list_overdue_people(self) -> list[tuple[bytes, str, float]]:
+        """Return the address, the name and the start of the silence of each who is out and silent."""
+        silences = ((a, p.name, self._get_silence_start_s(a)) for a, p in self.people.items() if p.is_out)
+        return sorted(item for item in silences if self._utc_s - item[2] > self._overdue_after_s)
+
     def _compute_state(self, member: Member, has_sos: bool) -> TeamState | None:
         if member.role is not Role.HANDHELD:
             return None
@@ -65,6 +80,44 @@ class Accountability:
         return TeamState.OVERDUE if has_sos and state is not TeamState.ACTIVE else state
 
     def _compute_status(self, members: list[Member]) -> TeamStatus:
+        """The people who are out decide a team's state. Without any, those not accounted for do."""
+        (team,) = self._list_statuses(members)
+        times_s = [self._get_silence_start_s(m.address) for m in members if self._is_out(m.address)]
+        if times_s:
+            is_overdue = self._utc_s - max(times_s) > self._overdue_after_s
+            return team._replace(state=TeamState.OVERDUE if is_overdue else TeamState.ACTIVE)
+        others = [member for member in members if not self._is_accounted_for(member.address)]
+        if team.state is TeamState.ACTIVE or len(others) == len(members):
+            return team
+        return team._replace(state=self._list_statuses(others)[0].state if others else TeamState.INACTIVE)
+
+    def _list_statuses(self, members: list[Member]) -> list[TeamStatus]:
         return list_team_statuses(
             members, self._contacts, self._utc_s, self._overdue_after_s, self._callout_times_s
-        )[0]
+        )
+
+    def _is_out(self, address: bytes) -> bool:
+        return address in self.people and self.people[address].is_out
+
+    def _is_accounted_for(self, address: bytes) -> bool:
+        """Return whether a silence is expected: the person is at base, has left, or has declined a call-out.
+
+        A radio that is still heard well after its person has left or declined may have another user.
+        """
+        person, contact = self.people.get(address), self._contacts.get(address)
+        if person and person.status is PersonStatus.SIGNED_IN:
+            return True
+        left_at_s = max(
+            person.changed_at_s if person else -math.inf, self._declined_times_s.get(address, -math.inf)
+        )
+        if contact is None:
+            return left_at_s > self._callout_times_s.get(address, -math.inf)
+        return contact.heard_at_s < left_at_s + _DEPARTURE_S_MAX
+
+    def _get_silence_start_s(self, address: bytes) -> float:
+        """A coordinator's change of a status counts as a contact. A handheld's report is one anyway."""
+        person, contact = self.people[address], self._contacts.get(address)
+        changed_at_s = (
+            0 if person.is_self_reported or person.changed_at_s > self._utc_s + 60 else person.changed_at_s
+        )
+        return max(changed_at_s, contact.heard_at_s if contact else 0)

@@ -17,6 +17,8 @@ _UTM = re.compile(rf"{_ZONE},? 0?(\d{{6}}) ?(?:M? ?E)?,? (\d{{1,8}}) ?(?:M? ?N)?
 _NUMBER = r"\d{1,3}(?:\.\d+)?"
 _DEGREES = rf"({_NUMBER}°?)"
 _ANGLE = rf"""({_NUMBER}°?(?: {_NUMBER}'?(?: {_NUMBER}"?)?)?)"""
+# A fraction can end only the last part, so it separates two such angles.
+_FRACTIONAL_ANGLE = r"""(\d{1,3}°?(?: \d\d?'?)? \d\d?\.\d+['"]?)"""
 _SINGLE_ANGLE = re.compile(rf"[-+]?(?!\d+\.){_ANGLE}")  # Minutes can follow only whole degrees.
 _SYMBOL_VARIANTS = str.maketrans("−º′’″”", "-°''\"\"")
 _SEPARATOR = "(?: ?[,;/] ?| )"
@@ -24,6 +26,7 @@ _SEPARATOR = "(?: ?[,;/] ?| )"
 _DEGREE_PATTERNS = (
     (re.compile(rf"([-+]?){_DEGREES}{_SEPARATOR}([-+]?){_DEGREES}"), False),
     (re.compile(rf"([-+]?){_ANGLE} ?[,;/] ?([-+]?){_ANGLE}"), False),
+    (re.compile(rf"([-+]?){_FRACTIONAL_ANGLE} ([-+]?){_FRACTIONAL_ANGLE}"), False),
     (re.compile(rf"([NS]) ?{_ANGLE}{_SEPARATOR}?([EW]) ?{_ANGLE}"), False),
     (re.compile(rf"{_ANGLE} ?([NS]){_SEPARATOR}?{_ANGLE} ?([EW])"), True),
 )
@@ -32,6 +35,7 @@ _DEGREE_PATTERNS = (
 def parse_coordinates(text: str) -> Location:
     """Raise `InputError` unless `text` has exactly one reading."""
     normalized = unicodedata.normalize("NFKC", text[:200].translate(_SYMBOL_VARIANTS)).replace("''", '"')
+    normalized = re.sub(r"(?<=\d):(?=\d)", " ", re.sub(r"^\s*[(\[](.*)[)\]]\s*$", r"\1", normalized))
     normalized = " ".join(re.sub(r"""\s*([°'"])""", r"\1 ", normalized).upper().split())
     try:
         if match := _MGRS.fullmatch(normalized):

@@ -1,15 +1,12 @@
 """Incidents: named periods of the log, which any coordinator opens and closes."""
 
-import math
-
 from ridgemesh.core.errors import InputError, NotFoundError
-from ridgemesh.incident.log_entries import RecordsEntry
 from ridgemesh.incident.messenger import IncidentMessenger
+from ridgemesh.incident.search.records import get_incident_log, log_records
 from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.store.incidents import Incident, create_incident_record, encode_event, list_incidents
 from ridgemesh.messaging.store.messages import MessageStore
 from ridgemesh.messaging.store.versioned import read_record
-from ridgemesh.messaging.versioned.codec import encode_records
 from ridgemesh.messaging.versioned.core import VersionedRecord
 from ridgemesh.messaging.versioned.kinds import IncidentField, RecordKind
 
@@ -38,12 +35,14 @@ def resolve_incident(store: MessageStore, name: str | None) -> Incident:
 
 
 def open_incident(messenger: IncidentMessenger, name: str, opened_at_s: float | None = None) -> Incident:
-    """Repeating the name of an open incident returns that one."""
+    """Repeating the name of an open incident returns that one, unless `opened_at_s` differs."""
     context, name = messenger.context, _normalize_name(name)
     if not (0 < len(name) <= NAME_LENGTH_MAX and name.isprintable()):
         raise InputError(f"name is {name!r:.90}, expected 1 to {NAME_LENGTH_MAX} printable characters")
     for incident in list_incidents(context.store):
         if incident.closed_at_s is None and incident.name.casefold() == name.casefold():
+            if opened_at_s not in (None, incident.opened_at_s):
+                raise InputError(f"the incident {incident.name!r} is already open, and has another start")
             return incident
     time_s = _select_time_s(context, opened_at_s, 0, "1970")
     incident = Incident(
@@ -77,17 +76,15 @@ def _normalize_name(name: str) -> str:
 def _select_time_s(context: MessagingContext, time_s: float | None, time_s_min: float, label: str) -> float:
     utc_s = context.get_utc_s()
     if time_s is not None and not time_s_min <= time_s <= utc_s + _CLOCK_TOLERANCE_S:
-        raise InputError(f"Unix time {time_s:.0f} is not between {label} and now")
+        position = "in the future" if time_s > utc_s else f"before {label}"
+        raise InputError(f"that time is {position}, not between {label} and now")
     return float(max(utc_s, time_s_min) if time_s is None else time_s)
 
 
 def _log_records(messenger: IncidentMessenger, records: list[VersionedRecord]) -> Incident:
-    if messenger.log is None:
-        raise InputError("only a coordinator can open or close an incident")
+    log = get_incident_log(messenger.context, "open or close an incident")
     shared = [
         r._replace(fields={f: v for f, v in r.fields.items() if f != IncidentField.ARCHIVAL}) for r in records
     ]
-    entry = RecordsEntry(encode_records(shared))
-    messenger.log.merge_entries([entry.encode()], math.inf, 0)
-    messenger.log.unreplicated_keys.append(entry.compute_key())
+    log_records(log, [shared])
     return resolve_incident(messenger.store, records[0].key.hex())

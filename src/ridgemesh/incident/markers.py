@@ -45,6 +45,10 @@ class StoredMarker(NamedTuple):
     created_at_s: float
     message: InboxMessage | OutboxMessage
 
+    @property
+    def saved_at_s(self) -> float:
+        return _get_saved_time_s(self.message)
+
 
 def _create_stored_marker(message: InboxMessage | OutboxMessage, own_address: bytes) -> StoredMarker:
     marker = message.content
@@ -80,7 +84,11 @@ def _get_saved_time_s(message: InboxMessage | OutboxMessage, clock: SteadyClock 
 
 
 def list_markers(
-    store: MessageStore, own_address: bytes, since_s: float, clock: SteadyClock | None = None
+    store: MessageStore,
+    own_address: bytes,
+    since_s: float,
+    clock: SteadyClock | None = None,
+    includes_removed: bool = False,
 ) -> list[StoredMarker]:
     """Return the markers that were saved from Unix time `since_s` on and not removed, newest first.
 
@@ -88,7 +96,7 @@ def list_markers(
     """
     start_s = since_s - MARKER_LIFETIME_S
     start_steady_s = start_s - clock.get_offset_s() if clock else math.inf
-    removed_ids = read_removed_marker_ids(store)
+    removed_ids = set() if includes_removed else read_removed_marker_ids(store)
     stored_markers = (
         copies[0]._replace(message=copies[-1].message)
         for copies in _group_copies(store, own_address, start_s, start_steady_s)

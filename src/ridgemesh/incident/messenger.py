@@ -3,6 +3,7 @@
 import math
 from contextlib import suppress
 from dataclasses import replace
+from functools import partial
 
 from ridgemesh.core.errors import InputError, NotFoundError, StorageError
 from ridgemesh.core.radio_packet import Packet, PacketKind
@@ -11,6 +12,7 @@ from ridgemesh.incident.closure_broadcasts import ClosureBroadcaster
 from ridgemesh.incident.log import IncidentLog
 from ridgemesh.incident.markers import forward_removal
 from ridgemesh.incident.retention import RetainedSender, has_single_copy
+from ridgemesh.incident.search.responder import RequestResponder
 from ridgemesh.incident.shared_outbox import OutboxArbiter, SharedOutbox
 from ridgemesh.incident.sos import SosService
 from ridgemesh.incident.sos_monitor import SosMonitor
@@ -39,6 +41,7 @@ class IncidentMessenger(Messenger):
         )
         self._sos_repeater = SosRepeater(context, self._members, self.broadcasts, self.fanout, now_s)
         self._retained = RetainedSender(context, self._members, now_s)
+        self._responder = RequestResponder(self, now_s)
         self._monitor = SosMonitor(self, arbiter and arbiter.acquire_lease, now_s)
         self._closures = (
             ClosureBroadcaster(
@@ -52,12 +55,15 @@ class IncidentMessenger(Messenger):
         shared_timer_s = self._shared_outbox.get_timer() if self._shared_outbox else math.inf
         closure_timer_s = self._closures.timer_s if self._closures else math.inf
         sender_timer_s = min(self._sos_repeater.timer_s, self._retained.timer_s, self._monitor.timer_s)
-        return min(super().get_timer(), sender_timer_s, shared_timer_s, closure_timer_s)
+        return min(
+            super().get_timer(), sender_timer_s, shared_timer_s, closure_timer_s, self._responder.timer_s
+        )
 
     def receive_member_packet(self, packet: Packet, now_s: float) -> None:
         event_count = len(self.context.events)
         super().receive_member_packet(packet, now_s)
         self._monitor.handle_reception(now_s)
+        self.store.call_after_commit(partial(self._responder.inspect_events, now_s))
         if packet.kind == PacketKind.PROOF:
             self._retained.receive_proof(packet, now_s)
             if any(has_single_copy(event.message) for event in self.context.events[event_count:]):
@@ -91,6 +97,7 @@ class IncidentMessenger(Messenger):
             self._closures.handle_timer(now_s)
         self._sos_repeater.handle_timer(now_s)
         self._retained.handle_timer(now_s)
+        self._responder.handle_timer(now_s)
         super()._handle_delivery_timers(now_s)
 
     def _has_active_emergency(self) -> bool:

@@ -3,19 +3,26 @@
 import struct
 import unicodedata
 from collections.abc import Iterator
+from contextlib import suppress
 from dataclasses import dataclass
 from itertools import chain
 from sqlite3 import Connection
+from textwrap import shorten
 from typing import NamedTuple
 
+from ridgemesh.core.errors import InputError
 from ridgemesh.crypto.roster import Member, Roster
-from ridgemesh.messaging.model import COMMAND_RECIPIENT, GROUP_NOTICE_KINDS, NoticeKind
+from ridgemesh.incident.coordinates import parse_coordinates
+from ridgemesh.messaging.model import COMMAND_RECIPIENT, GROUP_NOTICE_KINDS, Location, NoticeKind
 from ridgemesh.messaging.store.incidents import Incident
 from ridgemesh.messaging.store.timeline import (
     TimelineRow,
     find_previous_team,
     generate_timeline_rows,
 )
+
+_ANSWER_TEXTS = {None: "Not available", 0: "Present"}
+_COORDINATE_TOLERANCE_DEGREES = 3e-5  # A grid reference is exact to a meter.
 
 
 class TimelineEvent(NamedTuple):
@@ -38,7 +45,10 @@ class TimelineEvent(NamedTuple):
 
 @dataclass(frozen=True, slots=True)
 class Timeline:
-    """Each word of `search` must occur in an event, in any letter case and with or without accents."""
+    """Each word of `search` must occur in an event, in any letter case and with or without accents.
+
+    A `search` that is a pair of coordinates, in any format, also finds the events at that point.
+    """
 
     database: Connection
     incident: Incident
@@ -51,6 +61,9 @@ class Timeline:
     def generate_events(self) -> Iterator[TimelineEvent]:
         """Yield the events, oldest first, in constant memory."""
         incident, words = self.incident, [_fold_text(word) for word in self.search.split()]
+        point = None
+        with suppress(InputError):
+            point = parse_coordinates(self.search)
         rows = generate_timeline_rows(
             self.database,
             self.own_address,
@@ -64,8 +77,9 @@ class Timeline:
             map(self._create_event, rows),
             self._create_boundary_events("closed", incident.end_s, incident.closed_by),
         ):
-            fields = event.kind, event.sender, event.recipient, event.text, event.delivery
-            if all(word in _fold_text(" ".join(fields)) for word in words):
+            kind = event.kind + " call-out" * (event.kind == NoticeKind.CALLOUT)
+            fields = kind, event.sender, event.recipient, event.text, event.delivery
+            if all(word in _fold_text(" ".join(fields)) for word in words) or _is_at_point(event, point):
                 yield event
 
     def _create_boundary_events(self, kind: str, time_s: float, author: bytes | None) -> list[TimelineEvent]:
@@ -97,7 +111,12 @@ class Timeline:
     def _describe_content(self, row: TimelineRow) -> str:
         if row.kind == "answer":
             delay_s = row.arrival_delay_s
-            return "Not available" if delay_s is None else f"Coming in {delay_s // 60} minutes"
+            answer = _ANSWER_TEXTS.get(delay_s) or f"Coming in {(delay_s or 0) // 60} minutes"
+            return (
+                f"{answer} (to “{shorten(row.callout_text, 50, placeholder='…')}”)"
+                if row.callout_text
+                else answer
+            )
         if row.kind == NoticeKind.TEAM:
             names = ", ".join(member.call_sign for member in self._list_team_members(row))
             if row.team:
@@ -118,6 +137,12 @@ class Timeline:
     def _get_name(self, address: bytes) -> str:
         member = self.roster.find_record(address)
         return member.call_sign if member else "command" if address == COMMAND_RECIPIENT else address.hex()
+
+
+def _is_at_point(event: TimelineEvent, point: Location | None) -> bool:
+    if point is None or event.lat is None or event.lon is None:
+        return False
+    return max(abs(event.lat - point.lat), abs(event.lon - point.lon)) <= _COORDINATE_TOLERANCE_DEGREES
 
 
 def _fold_text(text: str) -> str:

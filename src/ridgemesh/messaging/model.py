@@ -110,6 +110,10 @@ class PayloadType(IntEnum):
     """journal/formats.md reserves the further numbers."""
 
     RECORDS = 1
+    TRACK_REPORT = 2
+    UPDATE_REQUEST = 3
+    BLOB_REQUEST = 4
+    BLOB = 5
 
 
 @dataclass(frozen=True, slots=True)
@@ -147,6 +151,11 @@ class _Message(Protocol):
 def is_position_report(message: _Message) -> bool:
     """Return whether `message` is only a fix of its sender, as opposed to a point of interest."""
     return isinstance(message.content, Location) and not message.is_point
+
+
+def is_bulk(message: _Message) -> bool:
+    """Return whether `message` yields to all others, in the outbox and on the radio."""
+    return isinstance(message.content, TypedPayload) and message.content.payload_type == PayloadType.BLOB
 
 
 class RequestKey(str):

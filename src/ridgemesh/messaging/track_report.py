@@ -1,20 +1,17 @@
-"""A position report with the fixes that preceded it. docs/internals/records.md has the layout.
+"""A position report with the fixes that preceded it. docs/internals/tracks.md has the layout.
 
 The earlier fixes, the *trail*, lie on one grid, so every report that has a fix states the same point for it.
-The code is made of whole Exp-Golomb words, because one regular expression then splits a day of tracks.
 """
 
 import math
-import re
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
-from functools import cache, lru_cache
 from itertools import accumulate, pairwise, product
 from typing import NamedTuple
 
+from ridgemesh.messaging.exp_golomb import encode_words, pack_bits, parse_words, unpack_bits
 from ridgemesh.messaging.model import Location
 
-TRACK_REPORT_TYPE = 2  # As a typed payload.
 FIX_INTERVAL_S = 30
 FIX_ERROR_M_MAX = 5
 TRAIL_FIX_COUNT_MAX = 120
@@ -26,7 +23,6 @@ _ALTITUDE_RANGE_M = -499, 9499  # That of a compact location.
 _LAT_STEP = 1 / 16_000  # At most 6.99 m, so the corner of a cell is within `FIX_ERROR_M_MAX` of its center.
 _CODE_ORDER_COUNT = 4
 _HEADER_BITS = 4  # code order 2, steps are predicted 1, intervals are irregular 1
-_PREFIX_BITS_MAX = 26
 
 
 @dataclass(frozen=True, slots=True)
@@ -61,19 +57,17 @@ def create_track_report(newest: Location, time_s: int, earlier_fixes: Sequence[T
         axes = [_list_differences([0, *s]) if is_predicted else s for s in (north_steps, east_steps)]
         columns = [deviations_s, *axes] if is_irregular else axes
         values = [value for row in zip(*columns, strict=True) for value in row]
-        words = (_encode_word(value, order) for value in deviations_s[: not is_irregular] + values)
-        return f"{order:02b}{is_predicted:b}{is_irregular:b}{''.join(words)}"
+        words = encode_words(deviations_s[: not is_irregular] + values, order)
+        return f"{order:02b}{is_predicted:b}{is_irregular:b}{words}"
 
     bits = min((encode_bits(*mode) for mode in product(range(_CODE_ORDER_COUNT), (False, True))), key=len)
-    trail = (int(bits, 2) << -len(bits) % 8).to_bytes(-(-len(bits) // 8)).rstrip(b"\0")
-    return TrackReport(lat, lon, newest.altitude_m, newest.accuracy_m, trail)
+    return TrackReport(lat, lon, newest.altitude_m, newest.accuracy_m, pack_bits(bits))
 
 
 def parse_trail(trail: bytes, time_s: int, lat: float, lon: float) -> list[TrackFix]:
     """Return the fixes that precede the newest one, newest first. Any bytes are a valid `trail`."""
-    bits = f"{int.from_bytes(trail):0{8 * len(trail)}b}{'0' * 2 * _PREFIX_BITS_MAX}"
-    split_words, parse_word = _get_decoder(int(bits[:2], 2))
-    values = list(map(parse_word, split_words(bits, _HEADER_BITS)))
+    bits = unpack_bits(trail)
+    values = parse_words(bits[_HEADER_BITS:], int(bits[:2], 2))
     if bits[3] == "1":
         deviations_s, axes = values[0::3], [values[1::3], values[2::3]]
     else:
@@ -105,22 +99,3 @@ def _get_lon_step(lat: float) -> float:
 
 def _wrap_lon(lon: float, center_lon: float = 0) -> float:
     return center_lon + math.remainder(lon - center_lon, 360)
-
-
-def _encode_word(value: int, order: int) -> str:
-    number = (2 * value if value >= 0 else -2 * value - 1) + (1 << order)
-    return f"{number:0{2 * number.bit_length() - 1 - order}b}"
-
-
-@cache
-def _get_decoder(order: int) -> tuple[Callable[[str, int], list[str]], Callable[[str], int]]:
-    """Return the functions that split bits into the words of `order`, and that give a word's value."""
-
-    @lru_cache(4096)
-    def parse_word(word: str) -> int:
-        number = int(word, 2) - (1 << order)
-        return -(number + 1) // 2 if number % 2 else number // 2
-
-    pattern = "|".join(f"{'0' * size}1.{{{size + order}}}" for size in range(_PREFIX_BITS_MAX))
-    find_words = re.compile(f"({pattern})|.*").findall  # Whatever follows the last word is padding.
-    return lambda bits, start: list(filter(None, find_words(bits, start))), parse_word

@@ -188,11 +188,10 @@ class CommandTransport(MemberTransport):
             state_keys = {
                 compute_message_key(message.message_id)
                 for message in messages
-                if isinstance(message.content, Notice | Marker)
+                if message.is_emergency or isinstance(message.content, Notice | Marker)
             }
             for request in requests:
-                is_state = request.delivery.packet.is_emergency or not state_keys.isdisjoint(request.keys)
-                self._answer_request(request, is_state, now_s)
+                self._answer_request(request, not state_keys.isdisjoint(request.keys), now_s)
 
     def _handle_request(self, request: _Request, now_s: float) -> None:
         rejected_count = self._messenger.rejected_count

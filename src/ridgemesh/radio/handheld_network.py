@@ -1,5 +1,7 @@
 """A handheld's radio network, which is the `PacketNetwork` of its messenger."""
 
+from typing import Any
+
 from ridgemesh.core.payloads import is_outsider_contact
 from ridgemesh.core.radio_packet import (
     Packet,
@@ -20,6 +22,11 @@ class HandheldNetwork(RadioNetwork):
 
     _router: HandheldRouter
     route_change_count = 0  # It includes each restart of the gateway.
+
+    def get_status(self, now_s: float) -> dict[str, Any]:
+        router = self._router
+        lacks_command = bool(router.parent) and router.command_reach.lacks_command(router.parent)
+        return super().get_status(now_s) | {"lacks_command": lacks_command}
 
     def _create_router(self, now_s: float) -> HandheldRouter:
         return HandheldRouter(self._context, now_s)

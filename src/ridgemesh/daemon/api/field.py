@@ -9,7 +9,6 @@ from ridgemesh.core.errors import InputError
 from ridgemesh.daemon.api.http_server import HttpServer
 from ridgemesh.daemon.api.mailbox import Mailbox, format_location, parse_location
 from ridgemesh.daemon.api.request_schema import AnswerRequest, CoordinatesQuery, OffsetQuery, SinceQuery
-from ridgemesh.daemon.api.tracks import TrackApi
 from ridgemesh.daemon.api.validation import (
     parse_body,
     parse_hexadecimal,
@@ -45,7 +44,6 @@ class FieldApi:
         self._store = mailbox.store
         self._context = mailbox.messenger.context
         self._find_own_position = find_own_position
-        TrackApi(server, self._context)
         server.add_api_routes(
             ("GET", "/markers", self._list_markers),
             ("POST", "/markers", self._send_marker),

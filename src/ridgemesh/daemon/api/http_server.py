@@ -21,10 +21,12 @@ METRICS_PATH = f"{API_PREFIX}/metrics"
 
 # The handlers of these GET routes parse their query. Every other route of the API refuses one.
 _QUERY_PATH_PATTERN = re.compile(
-    "/(admission|conversations|coordinates|groups|inbox|markers|outbox|positions|received-groups|sos|tracks"
-    "|(conversations|incidents|positions|tiles|undelivered)/.+)"
+    "/(admission|conversations|coordinates|coverage|groups|inbox|markers|outbox|positions|received-groups|sos|tracks"
+    "|(conversations|forms|incidents|positions|tiles|undelivered)/.+)"
 )
-_BODYLESS_PATH_PATTERN = re.compile("/(groups|markers|outbox|sos|urgent)/.+")  # Actions on one object.
+_BODYLESS_PATH_PATTERN = re.compile(
+    "/(groups|markers|outbox|roll-calls|sos|urgent)/.+|/team-view|.*/fetch-photo"
+)  # Actions on one object.
 
 _Handler = Callable[..., Awaitable[object]]
 

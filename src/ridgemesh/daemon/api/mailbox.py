@@ -34,6 +34,7 @@ from ridgemesh.messaging.model import (
     MessageStatus,
     Notice,
     OutboxMessage,
+    PayloadType,
     PendingReason,
     RequestKey,
     TypedPayload,
@@ -43,6 +44,13 @@ from ridgemesh.node.names import format_call_sign, resolve_address
 if TYPE_CHECKING:
     from ridgemesh.node.endpoint import EndpointNode
 
+_ANSWER_TEXTS = {None: "Not available", 0: "Present"}
+_PAYLOAD_LABELS: dict[int, str] = {
+    PayloadType.RECORDS: "Map or status update",
+    PayloadType.UPDATE_REQUEST: "Request for an update",
+    PayloadType.BLOB_REQUEST: "Request for a photo",
+    PayloadType.BLOB: "Part of a photo",
+}
 _LOCATION_FIELD_NAMES = tuple(field.name for field in fields(Location))
 
 _CUSTODY_REASONS = {
@@ -95,10 +103,11 @@ def _format_message(message: InboxMessage | OutboxMessage, call_sign: str | None
         case Marker(marker_kind, point, text):
             record.update({"marker_kind": marker_kind, "location": format_location(point), "text": text})
         case Answer(_, delay_s):
-            record["text"] = "Not available" if delay_s is None else f"Coming in {delay_s // 60} min"
+            record["text"] = _ANSWER_TEXTS.get(delay_s) or f"Coming in {(delay_s or 0) // 60} min"
             record["answer"] = format_answer(message.written_at_s, delay_s)
         case TypedPayload(payload_type, data):
-            record["text"] = f"[Data of type {payload_type}, {len(data)} bytes]"
+            label = _PAYLOAD_LABELS.get(payload_type, f"Data of type {payload_type}")
+            record["text"] = f"[{label}, {len(data)} bytes]"
             record["payload"] = PayloadFields(type=payload_type, data=data.hex())
         case Notice(kind, notice_id, text, location, fix_age_s, team):
             record["text"] = text

@@ -18,6 +18,7 @@ from ridgemesh.incident.assignments import (
     read_team,
     read_team_names,
 )
+from ridgemesh.incident.search.field_maps import FieldMaps
 from ridgemesh.incident.sos import SosService
 from ridgemesh.incident.team_changes import TeamService
 from ridgemesh.incident.team_snapshot import TeamSnapshot
@@ -49,7 +50,7 @@ class TeamApi:
     async def _list_members(self, request: Request) -> dict[str, Any]:
         verify_tables(self._context.store, "contacts", "logged_contacts")
         snapshot = TeamSnapshot(self._context)
-        records = [self._format_member(status, snapshot) for status in self._read_accountability().members]
+        records = [self._format_member(status, snapshot) for status in self.read_accountability().members]
         has_command = self._context.list_other_coordinators()
         return {
             "members": records,
@@ -60,8 +61,14 @@ class TeamApi:
         own = read_assignment(self._context)
         message = find_received_team_notice(self._context.store, own.name, own.text) if own.name else None
         teams = {member.address: member.team for member in list_assigned_members(self._context)}
+        accountability = self.read_accountability()
         return {
-            "teams": self._format_teams(),
+            "teams": self._format_teams(accountability),
+            "out_count": sum(person.is_out for person in accountability.people.values()),
+            "overdue_people": [
+                {**self._mailbox.format_peer(address), "name": name, "silent_since_s": since_s}
+                for address, name, since_s in accountability.list_overdue_people()
+            ],
             "own_team": teams.get(self._context.identity.address) or None,
             "own_assignment": message and self._mailbox.format_message(message),
         }
@@ -73,14 +80,18 @@ class TeamApi:
             addresses = [resolve_address(member, self._context.roster) for member in values["members"]]
         with self._mailbox.open_submission() as now_s:
             self._teams.save_team(name, addresses, values.get("assignment"), now_s)
+            FieldMaps(self._context).send_updates(self._mailbox.messenger, now_s)
         return next(
-            team for team in self._format_teams() if team["name"] == name and team["assignment"] is not None
+            team
+            for team in self._format_teams(self.read_accountability())
+            if team["name"] == name and team["assignment"] is not None
         )
 
     async def _disband_team(self, request: Request) -> dict[str, Any]:
         name = self._resolve_name(parse_body(request, DisbandRequest)["name"])
         with self._mailbox.open_submission() as now_s:
             self._teams.disband_team(name, now_s)
+            FieldMaps(self._context).send_updates(self._mailbox.messenger, now_s)
         return {}
 
     def _resolve_name(self, name: str) -> str:
@@ -90,7 +101,7 @@ class TeamApi:
         matches = (team for team in teams if normalize_name(team) == normalize_name(name))
         return name if name in teams else next(matches, " ".join(name.split()))
 
-    def _read_accountability(self) -> Accountability:
+    def read_accountability(self) -> Accountability:
         senders = {self._sos.get_author(alert.message) for alert in self._sos.list_active_alerts()}
         return Accountability(self._context, self._overdue_after_s, senders)
 
@@ -111,11 +122,11 @@ class TeamApi:
             concurrent_teams=[str(value.data) for value in overridden],
         )
 
-    def _format_teams(self) -> list[TeamRecord]:
+    def _format_teams(self, accountability: Accountability) -> list[TeamRecord]:
         context, records = self._context, []
         names = set(read_team_names(context).values())
         times_s = read_assignment_times_s(context.store, is_sent=context.incident_log is not None)
-        for team, statuses in self._read_accountability().list_teams():
+        for team, statuses in accountability.list_teams():
             name = statuses[0].member.team
             saved = read_team(context, name if name in names else "")
             text = saved.get_text(TeamField.ASSIGNMENT)

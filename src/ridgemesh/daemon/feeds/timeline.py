@@ -60,7 +60,7 @@ def _format_local_time(time_s: float) -> str:
     return datetime.fromtimestamp(time_s).astimezone().strftime("%Y-%m-%d %H:%M:%S %Z")
 
 
-def _format_cells(tag: str, *texts: str) -> str:
+def format_cells(tag: str, *texts: str) -> str:
     return "".join(f"<{tag}>{escape(replace_invalid_characters(text))}</{tag}>" for text in texts)
 
 
@@ -72,12 +72,12 @@ def generate_html(timeline: Timeline) -> Iterator[str]:
     )
     if timeline.search:
         summary += f" Only events that contain “{timeline.search}” are listed."
-    yield f'<!doctype html>\n<html lang="en"><meta charset="utf-8">{_format_cells("title", incident.name)}'
-    yield f"<style>{_STYLE}</style>\n{_format_cells('h1', incident.name)}{_format_cells('p', summary)}\n"
-    yield f"<table><thead><tr>{_format_cells('th', *_HEADINGS)}</thead>\n"
+    yield f'<!doctype html>\n<html lang="en"><meta charset="utf-8">{format_cells("title", incident.name)}'
+    yield f"<style>{_STYLE}</style>\n{format_cells('h1', incident.name)}{format_cells('p', summary)}\n"
+    yield f"<table><thead><tr>{format_cells('th', *_HEADINGS)}</thead>\n"
     for event in timeline.generate_events():
         texts = event.kind, event.sender, event.recipient, describe_event(event), event.delivery
-        cells = _format_cells("td", _format_local_time(event.time_s), *texts)
+        cells = format_cells("td", _format_local_time(event.time_s), *texts)
         yield f'<tr class="{escape(event.kind)}">{cells}\n'
     yield "</table></html>\n"
 

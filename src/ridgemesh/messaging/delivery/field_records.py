@@ -18,9 +18,10 @@ from ridgemesh.messaging.model import (
     Location,
     Marker,
     MarkerKind,
+    PayloadType,
     TypedPayload,
 )
-from ridgemesh.messaging.track_report import TRACK_REPORT_TYPE, TrackReport
+from ridgemesh.messaging.track_report import TrackReport
 from ridgemesh.messaging.versioned.notices import describe_payload
 
 FIELD_CODE_MIN = 8
@@ -61,13 +62,13 @@ def encode_payload(payload: TypedPayload) -> bytes:
 def encode_track_report(report: TrackReport) -> bytes:
     location = encode_location(report)
     assert len(location) == COMPACT_LOCATION_BYTES, "see `is_trackable`"
-    return encode_payload(TypedPayload(TRACK_REPORT_TYPE, location + report.trail))
+    return encode_payload(TypedPayload(PayloadType.TRACK_REPORT, location + report.trail))
 
 
 def _parse_track_report(payload: TypedPayload) -> TrackReport | None:
     location, trail = payload.data[:COMPACT_LOCATION_BYTES], payload.data[COMPACT_LOCATION_BYTES:]
     is_canonical = len(location) == COMPACT_LOCATION_BYTES and not trail.endswith(b"\0")
-    if payload.payload_type == TRACK_REPORT_TYPE and is_canonical:
+    if payload.payload_type == PayloadType.TRACK_REPORT and is_canonical:
         with suppress(ValueError):
             lat, lon, altitude_m, accuracy_m = astuple(parse_location(location))
             return TrackReport(lat, lon, altitude_m, accuracy_m, trail)

@@ -21,6 +21,7 @@ from ridgemesh.messaging.model import (
     NoticeKind,
     OutboxMessage,
     PendingReason,
+    is_bulk,
     is_position_report,
 )
 from ridgemesh.messaging.network import NetworkProfile
@@ -61,17 +62,19 @@ class WindowKind(Enum):
     GROUP = auto()  # The first attempts of a group's copies.
     PROBE = auto()  # Flows that stopped answering.
     REPAIR = auto()
+    BULK = auto()
 
 
 class FlowPriority(IntEnum):
     SOS = 0
     EMERGENCY = 1
     ROUTINE = 2
+    BULK = 3  # The network may delay it for minutes, so it has its own window and backoff.
 
 
 def get_flow_priority(message: OutboxMessage) -> FlowPriority:
     if not message.is_emergency:
-        return FlowPriority.ROUTINE
+        return FlowPriority.BULK if is_bulk(message) else FlowPriority.ROUTINE
     return FlowPriority.SOS if _has_notice_kind(message, NoticeKind.SOS) else FlowPriority.EMERGENCY
 
 
@@ -113,7 +116,7 @@ class OutboxEntry:
     @property
     def measures_queueing(self) -> bool:
         """Whether the time from the first attempt to the proof is a sample for congestion control."""
-        if self.message.is_emergency:
+        if self.message.is_emergency or self.flow.priority is FlowPriority.BULK:
             return False
         return self.timeout_count == 0 or not (
             self.timeout_count > PROBE_TIMEOUT_COUNT  # The time measures an outage.
@@ -150,7 +153,7 @@ class Flow:
 
     @property
     def is_emergency(self) -> bool:
-        return self.priority is not FlowPriority.ROUTINE
+        return self.priority < FlowPriority.ROUTINE
 
     @property
     def is_exempt_from_window(self) -> bool:
@@ -168,6 +171,8 @@ class Flow:
     def window(self) -> WindowKind:
         if self.is_emergency:
             return WindowKind.SOS if self.priority is FlowPriority.SOS else WindowKind.EMERGENCY
+        if self.priority is FlowPriority.BULK:
+            return WindowKind.BULK
         if self.timeout_count >= PROBE_TIMEOUT_COUNT:
             return WindowKind.PROBE
         if not self.waiting or not all(is_group_copy(entry.message) for entry in self.waiting):
@@ -176,7 +181,7 @@ class Flow:
 
     @property
     def can_start_attempt(self) -> bool:
-        in_flight_max = 1 if self.window is WindowKind.PROBE else self.window_size
+        in_flight_max = 1 if self.window in (WindowKind.PROBE, WindowKind.BULK) else self.window_size
         return bool(self.waiting) and self.in_flight_count < in_flight_max
 
     def add_entry(self, entry: OutboxEntry) -> None:
@@ -248,6 +253,8 @@ def compute_window_size(
             return profile.emergency_window
         case WindowKind.REPAIR:  # Their delays pace repairs, and they are spread over all cells.
             return profile.window_max
+        case WindowKind.BULK:
+            return profile.probe_window_min
         case WindowKind.PROBE:
             size = profile.probe_window_max - _PROBES_PER_ROUTINE_MESSAGE * routine_count
             return max(profile.probe_window_min, size)

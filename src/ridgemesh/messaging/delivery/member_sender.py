@@ -38,7 +38,13 @@ from ridgemesh.messaging.delivery.records import (
     encode_record,
     parse_message_record,
 )
-from ridgemesh.messaging.model import COMMAND_RECIPIENT, OutboxMessage, PendingReason, is_position_report
+from ridgemesh.messaging.model import (
+    COMMAND_RECIPIENT,
+    OutboxMessage,
+    PendingReason,
+    is_bulk,
+    is_position_report,
+)
 from ridgemesh.messaging.store.messages import EncodedMessage
 from ridgemesh.messaging.store.outbox_order import has_proven_key
 from ridgemesh.messaging.track_report import TrackReport
@@ -190,7 +196,8 @@ class MemberSender:
             envelopes = [key.encrypt_envelope(header + record, label) for record in records]
         source, destination = self._context.short_address, transfer.destination
         return [
-            Packet(PacketKind.MESSAGE, source, destination, data, message.is_emergency) for data in envelopes
+            Packet(PacketKind.MESSAGE, source, destination, data, message.is_emergency, is_bulk(message))
+            for data in envelopes
         ]
 
     def create_whole_envelope(self, transfer: MemberTransfer) -> bytes:

@@ -101,3 +101,24 @@ def read_callout_times_s(store: MessageStore, after_s: float) -> dict[bytes, flo
         after_s,
     )
     return {row["recipient"]: row[1] for row in rows}
+
+
+def find_last_sent_callout(store: MessageStore, text: str) -> OutboxMessage | None:
+    clause = f"WHERE row_id IN ({_SENT_ROWS}) AND notice_kind = 'callout' AND text = ?"
+    return next(iter(store.select_outbox(f"{clause} ORDER BY {OUTBOX_ORDER} DESC LIMIT 1", text)), None)
+
+
+def list_command_group_messages(store: MessageStore, prefix: str) -> list[InboxMessage]:
+    """Return the received messages from `command` to everyone whose text starts with `prefix`."""
+    clause = "WHERE notice_kind = 'group' AND author IS NOT NULL AND team = '' AND substr(text, 1, ?) = ?"
+    return store.select_inbox(clause, len(prefix), prefix)
+
+
+def list_declining_members(store: MessageStore, after_s: float) -> dict[bytes, float]:
+    """Return the time of each member's last answer after Unix time `after_s`, if it is "not available"."""
+    rows = store.execute_statement(
+        "SELECT sender, received_at_s, arrival_delay_s, max(order_key) FROM inbox"
+        " WHERE notice_kind = 'answer' AND received_at_s > ? GROUP BY +sender",
+        after_s,
+    )
+    return {sender: time_s for sender, time_s, delay_s, _ in rows if delay_s is None}

@@ -23,6 +23,7 @@ from ridgemesh.messaging.model import (
     Notice,
     NoticeKind,
     OutboxMessage,
+    PayloadType,
     TypedPayload,
     get_payload,
 )
@@ -42,7 +43,7 @@ from ridgemesh.messaging.store.errors import DAMAGE_HINT
 from ridgemesh.messaging.store.errors import ConstraintError as ConstraintError
 from ridgemesh.messaging.store.errors import DamagedRowError as DamagedRowError
 from ridgemesh.messaging.store.versioned import merge_message
-from ridgemesh.messaging.track_report import TRACK_REPORT_TYPE, TrackReport
+from ridgemesh.messaging.track_report import TrackReport
 
 PAGE_SIZE_DEFAULT = 100
 RECOVERY_COUNTER = "database_recoveries"
@@ -599,7 +600,7 @@ def _encode_row_content(content: Content) -> dict[str, Any]:
     values = _encode_content(content)
     payload = get_payload(content)
     if isinstance(content, TrackReport):  # Its newest fix has the columns of a position.
-        payload = TypedPayload(TRACK_REPORT_TYPE, content.trail)
+        payload = TypedPayload(PayloadType.TRACK_REPORT, content.trail)
     if payload:
         values |= {"payload_type": payload.payload_type}
         values |= {"payload": payload.data + compute_payload_checksum(payload.payload_type, payload.data)}
@@ -637,7 +638,7 @@ def parse_content(row: sqlite3.Row | dict[str, Any]) -> Content:
     text: str = row["text"]
     data = (row["payload"] or b"")[:-PAYLOAD_CHECKSUM_BYTES]
     if row["notice_kind"] is None:
-        if location and row["payload_type"] == TRACK_REPORT_TYPE:
+        if location and row["payload_type"] == PayloadType.TRACK_REPORT:
             return TrackReport(location.lat, location.lon, location.altitude_m, location.accuracy_m, data)
         return location or text
     if row["notice_kind"] == "payload":

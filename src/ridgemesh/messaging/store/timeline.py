@@ -13,6 +13,8 @@ IS_POSITION_REPORT = "is_report AND notice_kind IS NULL AND NOT is_emergency"
 _CONTENT = (
     "coalesce(notice_kind, CASE WHEN is_emergency THEN 'emergency' WHEN is_point THEN 'point'"
     " WHEN is_report THEN 'position' ELSE 'message' END) AS kind,"
+    " iif(notice_kind = 'answer', (SELECT text FROM outbox AS callout WHERE notice_kind = 'callout'"
+    " AND notice_id BETWEEN {0}.notice_id AND CAST({0}.notice_id || x'ffff' AS BLOB)), NULL) AS callout_text,"
     " text, lat, lon, altitude_m, accuracy_m, team, members, arrival_delay_s, NOT is_shared AS is_private,"
     " row_id"
 )
@@ -33,7 +35,7 @@ _QUERY = f"""
     SELECT received_at_s AS time_s, created_at_s AS written_at_s, message_id,
         coalesce(author, sender) AS source, iif(is_to_command, :command, :own) AS target, NULL AS status,
         0 AS recipient_count, 0 AS proven_count, '' AS team_recipients,
-        {_CONTENT}, {format_checksum_column("inbox")}
+        {_CONTENT.format("inbox")}, {format_checksum_column("inbox")}
     FROM inbox NOT INDEXED WHERE received_at_s BETWEEN :start AND :end AND {_FILTER}
     AND (author IS NULL OR message_id NOT IN (SELECT message_id FROM outbox))
     AND (notice_kind IS NULL OR is_to_command OR NOT EXISTS (
@@ -46,7 +48,7 @@ _QUERY = f"""
         count(DISTINCT nullif(recipient, :command)),
         count(DISTINCT iif(proven_at_s IS NULL, NULL, nullif(recipient, :command))),
         coalesce(group_concat(DISTINCT iif(notice_kind = 'team', hex(recipient), NULL)), ''),
-        {_CONTENT}, {format_checksum_column("outbox")}
+        {_CONTENT.format("outbox")}, {format_checksum_column("outbox")}
     FROM (
         SELECT *, first_value(coalesce(author, :own)) OVER (PARTITION BY {_EVENT} ORDER BY created_at_s)
             AS first_author
@@ -80,6 +82,7 @@ class TimelineRow(NamedTuple):
     proven_count: int
     team_recipients: str  # The addresses of a sent team notice, in hexadecimal with commas.
     kind: str
+    callout_text: str | None  # Of an answer.
     text: str | None
     lat: float | None
     lon: float | None

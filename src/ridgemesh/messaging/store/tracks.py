@@ -4,6 +4,7 @@ import sqlite3
 from collections.abc import Iterator, Sequence
 from typing import Any, NamedTuple
 
+from ridgemesh.messaging.model import PayloadType
 from ridgemesh.messaging.store.checksums import (
     PAYLOAD_CHECKSUM_BYTES,
     format_checked_columns,
@@ -13,11 +14,10 @@ from ridgemesh.messaging.store.checksums import (
 from ridgemesh.messaging.store.messages import DamagedRowError, MessageStore
 from ridgemesh.messaging.store.track_log import list_logged_fixes
 from ridgemesh.messaging.track_lines import Point, StoredReport, TrackClock, merge_reports
-from ridgemesh.messaging.track_report import TRACK_REPORT_TYPE
 
 _POINT_COLUMNS = f"fixed_at_s, row_id, {format_checked_columns('inbox')}"
 _POSITIONS = "FROM inbox WHERE lat IS NOT NULL AND fixed_at_s >= ? AND fixed_at_s < ?"
-_HAS_TRAIL = f"payload_type = {TRACK_REPORT_TYPE} AND lat IS NOT NULL"
+_HAS_TRAIL = f"payload_type = {PayloadType.TRACK_REPORT} AND lat IS NOT NULL"
 _RECEIVED_REPORTS = f"SELECT created_at_s, payload, {_POINT_COLUMNS} FROM inbox"
 _SENT_REPORTS = (
     f"SELECT written_at_s, payload, written_at_s, row_id, {format_checked_columns('outbox')} FROM outbox"
@@ -118,7 +118,7 @@ class TrackReader:
 
 def _parse_report(row: sqlite3.Row) -> StoredReport:
     sender_time_s, payload, *values = row
-    if payload is not None and has_payload_mismatch(TRACK_REPORT_TYPE, payload):
+    if payload is not None and has_payload_mismatch(PayloadType.TRACK_REPORT, payload):
         raise DamagedRowError(row["row_id"])
     return StoredReport(_parse_point(values), sender_time_s, payload and payload[:-PAYLOAD_CHECKSUM_BYTES])
 

@@ -14,6 +14,13 @@ class RecordKind(IntEnum):
     MARKER = 5  # By its id. Its content never changes, and stays in its message.
     LOGGED_FIX = 6  # A fix of this device's track, as the key. It is never sent.
     NEWEST_FIX = 7  # The newest such fix, under an empty key. It is never sent.
+    SHAPE = 8  # By name, in UTF-8.
+    PERSON = 9  # By the address of the person's radio.
+    LOG_LINE = 10  # By a random id.
+    BRIEFING = 11  # Under an empty key.
+    CLUE = 12  # By its marker's id.
+    TEAM_VIEW = 13  # By the short address of the handheld that asked for it.
+    PHOTO = 14  # By the start of its SHA-256.
 
 
 LOCAL_KINDS = RecordKind.LOGGED_FIX, RecordKind.NEWEST_FIX
@@ -47,3 +54,31 @@ class IncidentField(IntEnum):
 
 class MarkerField(IntEnum):
     REMOVAL = 0  # It only has to be present.
+
+
+class ShapeField(IntEnum):
+    """Nil stands for the default of each."""
+
+    GEOMETRY = 0  # Nil once the shape is removed.
+    TEAM = 1
+    KIND = 2
+    WIDTH_M = 3
+
+
+class PersonField(IntEnum):
+    NAME = 0
+    CONTACT = 1
+    STATUS = 2  # Its index, plus 8 times the Unix time of the change.
+
+
+class BriefingField(IntEnum):
+    TEXT = 0
+    PHOTO = 1  # Its id.
+    NUMBER = 2
+
+
+class ClueField(IntEnum):
+    NUMBER = 0
+    STATUS = 1
+    NOTE = 2
+    PHOTO = 3  # Its id.

@@ -2,11 +2,14 @@
 
 import { postJson } from "./api.js";
 import { createButton, createChip, createElement } from "./dom.js";
-import { formatTime } from "./format.js";
+import { formatTime, isRollCall } from "./format.js";
 
 const ARRIVAL_DELAYS_S = { "15 min": 900, "30 min": 1800, "1 h": 3600, "2 h": 7200 };
 
-export function createAnswerButtons(noticeId, ...otherButtons) {
+export function createAnswerButtons(message, ...otherButtons) {
+  const noticeId = message.notice_id ?? message.notice.notice_id;
+  if (isRollCall(message))
+    return createButton("button.primary", "I am OK", () => postJson(`/roll-calls/${noticeId}/answer`));
   const createAnswerButton = (label, body) =>
     createButton("button", label, () => postJson(`/received-groups/${noticeId}/answer`, body));
   const comingButtons = Object.entries(ARRIVAL_DELAYS_S).map(([label, delayS]) =>
@@ -25,12 +28,16 @@ export function createAnswerButtons(noticeId, ...otherButtons) {
   );
 }
 
-export function createAnswerChip({ is_coming: isComing, arrives_at_s: arrivesAtS }) {
+/** `callout` is the message that was answered. */
+export function createAnswerChip({ is_coming: isComing, arrives_at_s: arrivesAtS }, callout) {
+  if (isComing && isRollCall(callout)) return createChip("success", "Present");
   return isComing
     ? createChip("success", `Coming at ${formatTime(arrivesAtS)}`)
     : createChip("neutral", "Not available");
 }
 
-export function formatTally({ coming_count: comingCount, unavailable_count: unavailableCount }, memberCount) {
+export function formatTally(group, memberCount) {
+  const { coming_count: comingCount, unavailable_count: unavailableCount } = group;
+  if (isRollCall(group)) return `${comingCount} present · ${memberCount - comingCount} no answer`;
   return `${comingCount} coming · ${unavailableCount} not available · ${memberCount - comingCount - unavailableCount} no answer`;
 }

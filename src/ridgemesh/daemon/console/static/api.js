@@ -3,6 +3,11 @@
 const API_PREFIX = "/api/v1";
 const REQUEST_TIMEOUT_MS = 20_000;
 const CONFIRMATION_INTERVAL_MS = 500;
+const FAST_RESPONSE_MS = 30;
+const REUSE_FACTOR = 200;
+const REUSE_MS_MAX = 20_000;
+
+let changeCount = 0;
 
 export class AuthenticationError extends Error {}
 
@@ -48,13 +53,35 @@ async function waitForConfirmation(path) {
 
 /** A request must not hold a connection while it waits for a second copy, since a browser opens only six. */
 export async function postJson(path, body = {}) {
-  const response = await sendRequest(path, { method: "POST", body: JSON.stringify(body) });
+  const response = await sendRequest(path, { method: "POST", body: JSON.stringify(body) }).finally(() => changeCount++);
   requestRefresh();
   const result = await response.json();
   if (response.status === 202) await waitForConfirmation(response.headers.get("Location").replace(API_PREFIX, ""));
   return result;
 }
 
+/** Refresh the page at once, after a person's action or an emergency. */
 export function requestRefresh() {
   dispatchEvent(new Event("refresh"));
+}
+
+/** Refresh the page as soon as that leaves the node mostly idle. */
+export function requestRoutineRefresh() {
+  dispatchEvent(new Event("routine-refresh"));
+}
+
+/**
+ * Return a function that fetches `path`, or returns the last response if that was slow and is recent.
+ * A response from before a change by this page, or from another view, is never reused.
+ */
+export function createThrottledFetch(path) {
+  let last = null;
+  return async () => {
+    const [startMs, key] = [performance.now(), `${changeCount}${location.hash}`];
+    if (last?.key === key && startMs < last.expiresAtMs) return last.response;
+    const response = await getJson(path);
+    const lifetimeMs = Math.min((performance.now() - startMs - FAST_RESPONSE_MS) * REUSE_FACTOR, REUSE_MS_MAX);
+    last = { key, response, expiresAtMs: startMs + lifetimeMs };
+    return response;
+  };
 }

@@ -14,7 +14,9 @@ import { guardClicks } from "./click_guard.js";
 import { getReplyRoute } from "./conversations.js";
 import { getCoordinateFormat } from "./coordinates.js";
 import { createAge, createButton, createElement, renderList } from "./dom.js";
-import { formatLabel, formatName, formatSender, getAgeS } from "./format.js";
+import { formatLabel, formatName, formatSender, formatTime, getAgeS, isRollCall } from "./format.js";
+import { acknowledgeOverdue, listNewlyOverdue } from "./overdue.js";
+import { formatPerson } from "./people.js";
 import { discardUnsavedAlert, listUnsavedAlerts } from "./sos_queue.js";
 
 const HEADING_HEIGHT_PX = 32;
@@ -71,11 +73,20 @@ function createUrgentBanner(message) {
   return createBanner(
     message.is_emergency ? "danger" : "warning",
     `${formatLabel(message)} from ${formatSender(message)}`,
-    [createBannerText(message.text), createAge(message.created_at_s)],
+    [createBannerText(isRollCall(message) ? "Are you all right? If not, send a message or an SOS." : message.text), createAge(message.created_at_s)],
     message.notice?.kind === "callout"
-      ? createAnswerButtons(message.notice.notice_id, readButton)
+      ? createAnswerButtons(message, readButton)
       : readButton,
   );
+}
+
+function createOverdueBanner(people, state) {
+  const heading = people.length === 1 ? `${formatPerson(people[0])} is overdue` : `${people.length} people are overdue`;
+  const content =
+    people.length === 1
+      ? createElement("p", {}, "Silent since ", formatTime(people[0].silent_since_s))
+      : createBannerText(people.map(formatPerson).join(", "));
+  return createBanner("danger", heading, [content], createButton("button", "Show", () => acknowledgeOverdue(people, state)));
 }
 
 /** Return [function that creates a banner, its argument] pairs, most urgent first. */
@@ -100,6 +111,7 @@ function listBanners(state) {
     [createAlarmBanner, openAlerts],
     [createUrgentBanner, urgentMessages.filter((message) => message.is_emergency)],
     [createStatusBanner, statuses.filter(([tone]) => tone === "danger")],
+    [(people) => createOverdueBanner(people, state), [listNewlyOverdue(state)].filter((people) => people.length)],
     [createUrgentBanner, urgentMessages.filter((message) => !message.is_emergency)],
     [createStatusBanner, statuses.filter(([tone]) => tone !== "danger")],
   ].flatMap(([create, items]) => items.map((item) => ({ create, item, format: getCoordinateFormat() })));

@@ -75,6 +75,20 @@ export function addGraticule(map) {
   });
 }
 
+/** Return a map with its background and scale, but no view yet. It follows the size of `container`. */
+export function createBaseMap(container, showTileError) {
+  // One canvas draws thousands of dots quickly.
+  const options = { renderer: L.canvas(), minZoom: 1, maxZoom: ZOOM_MAX, zoomAnimation: false, fadeAnimation: false };
+  const map = L.map(container, options);
+  map.attributionControl.setPrefix("Leaflet");
+  addGraticule(map);
+  L.control.scale().addTo(map);
+  addTiles(map).catch((error) => showTileError(`No map tiles: ${error.message}`));
+  const observer = new ResizeObserver(() => map.invalidateSize());
+  observer.observe(container);
+  return map.on("unload", () => observer.disconnect());
+}
+
 /** Add the configured tiles. The file's tiles cover those of the URL. */
 export async function addTiles(map) {
   const { url, file, attribution } = await getJson("/tiles");

@@ -60,7 +60,18 @@ export function createComposer({ key, address, is_private: isPrivate }, handleSe
   const submitMessage = () => {
     if (!text.value.trim()) return;
     draft.submitAndClear("/outbox", createBody).then(handleSent, showError);
+    note.textContent = "";
     showOptions(false);
+  };
+  const note = createElement("p.banner.warning", { id: "draft-note" });
+  /** A text returns to the form if its request failed, got no response, or ended with its page. */
+  const refreshNote = async () => {
+    const results = await draft.checkReturnedEntries("/outbox");
+    const savedCount = results.filter(Boolean).length;
+    if (!results.length) note.textContent = "";
+    else if (!savedCount) note.textContent = "The text below has not been sent. Press Send.";
+    else if (savedCount < results.length) note.textContent = "Only part of the text below was sent. Send adds the rest.";
+    else note.textContent = "The text below was sent after all. Send clears it, and makes no copy.";
   };
   const label = "Send a marker";
   const markerLink = createElement("a.button.add", {
@@ -76,6 +87,8 @@ export function createComposer({ key, address, is_private: isPrivate }, handleSe
       text,
       createElement("button.primary", {}, "Send"),
     ),
+    note,
+    refreshNote,
     options,
     optionsButton: createButton("button", "Options", () => showOptions(options.hidden)),
   };

@@ -6,6 +6,7 @@ import { createAge, createElement } from "./dom.js";
 const LABEL_COUNT_MAX = 60;
 const LABEL_SIZE_PX = { x: 170, y: 26 };
 const DOT_DIAMETER_PX = 16;
+const CELL_ROW_COUNT_MAX = 4096;
 const TOUCH_RADIUS_PX = 24;
 const TONE_COLORS = {
   danger: "#c1121f",
@@ -21,13 +22,21 @@ export const getLatLng = ({ location }) => L.latLng(location.lat, location.lon);
 function createClusters(map, positions) {
   const bounds = map.getBounds();
   const clusters = [];
+  const cells = new Map(); // Each has the clusters in it and in the eight cells around it.
+  const getCellKey = ({ x, y }, column = 0, row = 0) =>
+    (Math.floor(x / DOT_DIAMETER_PX) + column) * CELL_ROW_COUNT_MAX + Math.floor(y / DOT_DIAMETER_PX) + row;
   for (const position of positions) {
     const latLng = getLatLng(position);
     if (!bounds.contains(latLng)) continue;
     const point = map.latLngToContainerPoint(latLng);
-    const cluster = clusters.find((candidate) => candidate.point.distanceTo(point) < DOT_DIAMETER_PX);
-    if (cluster) cluster.covered.push(position);
-    else clusters.push({ position, latLng, point, covered: [] });
+    const cluster = cells.get(getCellKey(point))?.find((other) => other.point.distanceTo(point) < DOT_DIAMETER_PX);
+    if (cluster) {
+      cluster.covered.push(position);
+      continue;
+    }
+    clusters.push({ position, latLng, point, covered: [] });
+    for (const key of [-1, 0, 1].flatMap((column) => [-1, 0, 1].map((row) => getCellKey(point, column, row))))
+      cells.set(key, [...(cells.get(key) ?? []), clusters.at(-1)]);
   }
   return clusters;
 }

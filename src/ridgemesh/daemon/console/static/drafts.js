@@ -17,6 +17,12 @@ const omitEntries = (entries, omittedEntries) =>
   entries.filter((entry) => !omittedEntries.some((other) => other.submittedKey === entry.submittedKey));
 export const generateKey = () => crypto.getRandomValues(new Uint32Array(4)).join("-");
 
+/** Return whether the node has saved the text of `entry`. */
+async function isTextSaved(path, { values, submittedKey }) {
+  const { messages } = await getJson(`${path}?${new URLSearchParams({ idempotency_key: submittedKey })}`);
+  return messages[0]?.text === values.text;
+}
+
 export function saveItem(storageKey, value) {
   try {
     localStorage.setItem(storageKey, JSON.stringify(value));
@@ -59,6 +65,11 @@ export class Draft {
       control.addEventListener("input", () => this.#handleEdit(control));
   }
 
+  /** Return whether the node has saved each text that has returned to the form. */
+  checkReturnedEntries(path) {
+    return Promise.all(this.#returnedEntries.map((entry) => isTextSaved(path, entry)));
+  }
+
   /** Post `body` with the idempotency key, and on success reset the draft. */
   submit(path, body) {
     return this.postRequest(path, { ...body, idempotency_key: this.#idempotencyKey });
@@ -66,11 +77,7 @@ export class Draft {
 
   /** Post `createBody(values)`, and free the controls at once for the next `text`. A failure puts this one back. */
   submitAndClear(path, createBody) {
-    const isEntrySaved = async ({ values, submittedKey }) => {
-      const query = new URLSearchParams({ idempotency_key: submittedKey });
-      const { messages } = await getJson(`${path}?${query}`).catch(() => ({}));
-      return messages?.[0]?.text === values.text;
-    };
+    const isEntrySaved = (entry) => isTextSaved(path, entry).catch(() => false);
     const postEntry = async (entry) => {
       try {
         await postJson(path, { ...createBody(entry.values), idempotency_key: entry.submittedKey });

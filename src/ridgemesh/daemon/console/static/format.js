@@ -64,6 +64,8 @@ export function formatGroupTitle(isCallout, team) {
   return `${isCallout ? "Call-out" : "Message"} to ${team ?? "everyone"}`;
 }
 
+export const isRollCall = (message) => message?.text === "Roll call";
+
 export const MARKER_LABELS = { clue: "Clue", hazard: "Hazard", waypoint: "Waypoint" };
 
 const NOTICE_LABELS = {
@@ -79,6 +81,7 @@ const NOTICE_LABELS = {
 export function formatLabel(message) {
   const { notice } = message;
   if (message.marker_kind) return MARKER_LABELS[message.marker_kind];
+  if (notice?.kind === "callout" && isRollCall(message)) return "Roll call";
   if (message.answer) return "Call-out answer";
   if (notice?.kind === "team")
     return notice.team ? `Assigned to team ${notice.team}` : "Released from the team of the day";

@@ -25,7 +25,7 @@ import {
   formatName,
   formatSender,
   formatTime,
-  matchesQuery,
+  isRollCall, matchesQuery,
 } from "./format.js";
 
 const PAGE_SIZE = 20;
@@ -111,7 +111,7 @@ function createSummary({ group, addedCount, failedCount, isRecipient }) {
     createElement("strong", {}, `Reached ${group.proven_count} of ${group.member_count}`),
     group.is_callout &&
       createElement("strong", { id: "tally" }, formatTally(group, group.member_count + addedCount)),
-    group.is_callout && isRecipient && createAnswerButtons(group.notice_id),
+    group.is_callout && isRecipient && createAnswerButtons(group),
     group.sent_by && createElement("small", {}, `Sent by ${group.sent_by}`),
     failedCount > 1 && createButton("button.primary", `Resend to all ${failedCount} failed`, resendMessage),
   );
@@ -120,7 +120,7 @@ function createSummary({ group, addedCount, failedCount, isRecipient }) {
 function createRecipientRow(delivery) {
   if (!delivery.answer) return createDeliveryRow(delivery);
   const name = createElement("strong", {}, formatName(delivery));
-  return createElement("div.row", {}, createLine(name, createAnswerChip(delivery.answer)));
+  return createElement("div.row", {}, createLine(name, createAnswerChip(delivery.answer, delivery.callout)));
 }
 
 function createDeliveryCard(id, title, state) {
@@ -159,6 +159,7 @@ function createProgress(noticeId, state) {
         .map((record) => ({
           ...record,
           answer: answersByAddress.get(record.address),
+          callout: { text: group.text },
         }))
         .sort(
           (left, right) =>
@@ -175,9 +176,9 @@ function createProgress(noticeId, state) {
   };
 }
 
-function createOwnAnswer(message) {
+function createOwnAnswer(message, callout) {
   const parts = [
-    createAnswerChip(message.answer),
+    createAnswerChip(message.answer, callout),
     ...createDeliveryState(message),
     createResendButton(message),
   ];
@@ -195,8 +196,8 @@ function createReceivedDetail(noticeId) {
         createElement("small", {}, formatTime(message.created_at_s)),
       ),
       createElement("p.text", {}, message.text),
-      message.own_answer && createOwnAnswer(message.own_answer),
-      message.notice.kind === "callout" && createAnswerButtons(noticeId),
+      message.own_answer && createOwnAnswer(message.own_answer, message),
+      message.notice.kind === "callout" && createAnswerButtons(message),
       createElement("a.button", { href: `#${getReplyRoute(message)}` }, "Reply"),
     );
   return {
@@ -208,13 +209,13 @@ function createReceivedDetail(noticeId) {
 }
 
 function describeGroup(group) {
-  if (group.own_answer) return [formatLabel(group), createAnswerChip(group.own_answer.answer)];
+  if (group.own_answer) return [formatLabel(group), createAnswerChip(group.own_answer.answer, group)];
   if (group.notice)
     return [formatLabel(group), createChip("info", `From ${group.sent_by ?? formatName(group)}`)];
   const missingCount = group.member_count - group.proven_count;
   return [
     formatGroupTitle(group.is_callout, group.team),
-    group.coming_count && createChip("info", `${group.coming_count} coming`),
+    group.coming_count && createChip("info", `${group.coming_count} ${isRollCall(group) ? "present" : "coming"}`),
     missingCount
       ? createChip("warning", `${missingCount} unconfirmed`)
       : createChip("success", "All reached"),

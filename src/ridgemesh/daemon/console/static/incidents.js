@@ -1,7 +1,7 @@
 // The Record view: a coordinator opens and closes incidents, and searches and downloads their timelines.
 
 import { hasAlertEnded } from "./alerts.js";
-import { getJson, postJson, requestRefresh, sendRequest } from "./api.js";
+import { getJson, postJson, requestRefresh } from "./api.js";
 import { formatCoordinates } from "./coordinates.js";
 import {
   createButton,
@@ -15,13 +15,12 @@ import {
   renderList,
 } from "./dom.js";
 import { Draft } from "./drafts.js";
+import { downloadFile, sendSlowRequest } from "./files.js";
 import { formatName, formatTime } from "./format.js";
 
 const PAGE_SIZE = 200;
 const UPDATE_INTERVAL_MIN_MS = 3000;
 const IDLE_TIME_RATIO = 20; // The node reads its whole database for a timeline.
-
-const sendSlowRequest = (path) => sendRequest(path, { signal: null }); // Without the usual timeout.
 
 function createStateChip({ closed_at_s: closedAtS, archived_at_s: archivedAtS }) {
   return closedAtS
@@ -79,15 +78,9 @@ function createEventRow(event) {
   );
 }
 
-/** A link cannot carry the token, so the file is fetched first. */
-async function downloadFile(path, fileName) {
-  const href = URL.createObjectURL(await (await sendSlowRequest(path)).blob());
-  createElement("a", { href, download: fileName }).click();
-  setTimeout(() => URL.revokeObjectURL(href), 60_000);
-}
-
-function listOpenItems({ alerts, teams }) {
+function listOpenItems({ alerts, teams, outCount }) {
   return [
+    ...(outCount ? [`People who are still out: ${outCount}.`] : []),
     ...alerts.filter((alert) => !hasAlertEnded(alert)).map((alert) => `The SOS of ${formatName(alert)} has not ended.`),
     ...teams.filter((team) => team.state === "overdue").map((team) => `${team.name} is overdue.`),
   ];

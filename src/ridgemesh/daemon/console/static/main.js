@@ -5,7 +5,7 @@
 // a time, so an older response never overwrites a newer one.
 
 import { startAlarm } from "./alarm.js";
-import { AuthenticationError, getJson, requestRefresh, saveToken, waitForDelay } from "./api.js";
+import { AuthenticationError, createThrottledFetch, getJson, requestRefresh, saveToken, waitForDelay } from "./api.js";
 import { renderBanners } from "./banners.js";
 import { createChip, createElement, createForm, renderList, updateAges } from "./dom.js";
 import { watchEvents } from "./events.js";
@@ -17,19 +17,23 @@ import * as map from "./map.js";
 import * as messages from "./messages.js";
 import * as network from "./network.js";
 import { renderPositionButton, startPositionUploads } from "./phone.js";
+import { listNewlyOverdue } from "./overdue.js";
+import * as search from "./search.js";
 import * as sos from "./sos.js";
 import { retryUnsavedAlerts } from "./sos_queue.js";
 import * as teams from "./teams.js";
 import { setHostUptime } from "./timestamps.js";
 import { renderWarnings } from "./warnings.js";
 
-const VIEW_MODULES = new Map(Object.entries({ messages, map, teams, groups, incidents, network, sos }));
+const VIEW_MODULES = new Map(Object.entries({ messages, map, search, teams, groups, incidents, network, sos }));
 const POLL_INTERVAL_MS = 3000; // Pending reasons and overdue states change without an event.
+const ROUTINE_IDLE_FACTOR = 30; // The idle time after a refresh, relative to its duration.
 const BANNER_INTERVAL_MS = 1000; // A node that does not respond blocks the refresh loop.
 
 const state = {};
 const main = document.querySelector("main");
 let route = {};
+const [fetchTeams, fetchMembers] = ["/teams", "/members"].map(createThrottledFetch);
 
 /** Move a token from the URL fragment to storage, so that it leaves the address bar. */
 function importToken() {
@@ -68,8 +72,8 @@ function showSignIn() {
   main.replaceChildren(createElement("section.scroll", {}, form));
 }
 
-async function refreshMembers() {
-  const { members, command } = await getJson("/members");
+async function refreshMembers(hasChanged) {
+  const { members, command } = await (hasChanged ? getJson("/members") : fetchMembers());
   state.members = members.sort((left, right) => compareNames(left.call_sign, right.call_sign));
   state.teamNames = new Map(members.map(({ address, team }) => [address, team]));
   state.command = command && { ...command, role: "whichever coordinator is on duty" };
@@ -95,7 +99,8 @@ async function fetchStatus() {
 async function refreshState() {
   const [status, { alerts }, urgent, conversationList, teamList, failures] = await Promise.all([
     fetchStatus(),
-    ...["/sos", "/urgent", "/conversations", "/teams"].map(getJson),
+    ...["/sos", "/urgent", "/conversations"].map(getJson),
+    fetchTeams(),
     fetchFailures(),
   ]);
   // Members change with the roster and the teams. Only the Teams view shows when each was heard.
@@ -103,7 +108,8 @@ async function refreshState() {
     status.membership?.roster_number,
     teamList.teams.map((team) => [team.name, team.member_count, team.assigned_at_s]),
   ]);
-  if (membersVersion !== state.membersVersion || location.hash === "#teams") await refreshMembers();
+  const hasChanged = membersVersion !== state.membersVersion;
+  if (hasChanged || location.hash === "#teams") await refreshMembers(hasChanged);
   Object.assign(state, {
     status,
     alerts,
@@ -115,6 +121,8 @@ async function refreshState() {
     teams: teamList.teams,
     ownAssignment: teamList.own_assignment,
     ownTeam: teamList.own_team,
+    outCount: teamList.out_count,
+    overduePeople: teamList.overdue_people,
   });
   await network.refreshFaults(status);
 }
@@ -123,6 +131,7 @@ function describeLink({ daemon, radio, membership }) {
   if (membership?.is_revoked) return ["danger", "Revoked"];
   if (!radio) return daemon.is_hub_connected ? ["success", "Connected"] : ["danger", "No hub"];
   if (!daemon.is_modem_connected) return ["danger", "No radio"];
+  if (radio.has_uplink && radio.lacks_command) return ["warning", "No coordinator"];
   return radio.has_uplink ? ["success", "Connected"] : ["danger", "No gateway"];
 }
 
@@ -130,7 +139,7 @@ const hasOpenAlert = () => state.alerts.some((alert) => !alert.is_own && alert.s
 
 function isAlarmActive() {
   if (!state.status) return false;
-  return hasOpenAlert() || state.urgentMessages.length > 0;
+  return hasOpenAlert() || state.urgentMessages.length > 0 || listNewlyOverdue(state).length > 0;
 }
 
 function renderHeader() {
@@ -172,10 +181,12 @@ function applyRoute() {
 
 async function runRefreshLoop() {
   const errorBanner = document.querySelector("#connection-error");
-  let resolveRequest;
+  let resolveRequest, resolveRoutineRequest;
   addEventListener("refresh", () => resolveRequest());
+  addEventListener("routine-refresh", () => resolveRoutineRequest());
   for (;;) {
     const requested = new Promise((resolve) => (resolveRequest = resolve));
+    const routineRequested = new Promise((resolve) => (resolveRoutineRequest = resolve));
     const startMs = performance.now();
     try {
       await refreshState();
@@ -190,8 +201,10 @@ async function runRefreshLoop() {
     renderBanners(state);
     updateAges();
     // An equal idle time keeps a burst of events from saturating the node.
-    await waitForDelay(Math.min(performance.now() - startMs, POLL_INTERVAL_MS));
-    await Promise.race([requested, waitForDelay(POLL_INTERVAL_MS)]);
+    const durationMs = performance.now() - startMs;
+    await waitForDelay(Math.min(durationMs, POLL_INTERVAL_MS));
+    const routineDue = Promise.all([routineRequested, waitForDelay(ROUTINE_IDLE_FACTOR * durationMs)]);
+    await Promise.race([requested, routineDue, waitForDelay(POLL_INTERVAL_MS)]);
   }
 }
 

@@ -1,8 +1,8 @@
-// The Map view: each member's newest position with its age, the selected member's track, and the markers.
+// The Map view: each member's newest position with its age, the tracks, and the markers.
 
 import { isAlertCurrent } from "./alerts.js";
 import { getJson, postJson, requestRefresh } from "./api.js";
-import { addGraticule, addTiles, L, ZOOM_MAX } from "./basemap.js";
+import { createBaseMap, L } from "./basemap.js";
 import { getConversation } from "./conversations.js";
 import {
   computeBearing,
@@ -26,12 +26,18 @@ import { DotLayer, getLatLng } from "./dots.js";
 import { compareNames, formatName, getAgeS, matchesQuery } from "./format.js";
 import { MarkerForm } from "./marker_form.js";
 import { createMarkerRowContent, MARKER_PREFIX, MarkerLayer } from "./markers.js";
+import { fetchPositions } from "./positions.js";
+import { SHAPES_SELECTION } from "./searcher.js";
+import { fetchShapes } from "./segments.js";
+import { getShapeBounds, ShapeLayer } from "./shape_layer.js";
+import { TrackLayer } from "./track_layer.js";
 
 const FORM_PREFIX = "new_"; // The recipient's conversation follows.
 const FRESH_AGE_MAX_S = 600;
 const STALE_AGE_MIN_S = 3600;
 const TRACK_DURATION_S = 86_400;
-const TRACK_POINT_COUNT_MAX = 2000;
+const TRACK_POINT_COUNT_MAX = 3000;
+const TRACK_REUSE_MS = 30_000; // A late single position changes no track report.
 const OVERVIEW_AGE_MAX_S = 86_400;
 const VIEWPORT_STORAGE_KEY = "map-viewport";
 const FIT_OPTIONS = { paddingTopLeft: [70, 40], paddingBottomRight: [150, 40], maxZoom: 15, animate: false };
@@ -83,6 +89,37 @@ function annotateMarkers(markers, ownPosition, selection) {
   });
 }
 
+/** A handheld also shows what command has told it of its teammates and of markers, unless it knows more itself. */
+async function fetchContents(status) {
+  const [positions, { markers }, { shapes }, view] = await Promise.all([
+    fetchPositions(status),
+    getJson("/markers"),
+    fetchShapes(),
+    status.role === "handheld" ? getJson("/team-view") : { positions: [], markers: [] },
+  ]);
+  const isNewer = (left, right) => left.address === right.address && left.fixed_at_s >= right.fixed_at_s;
+  const teammates = view.positions.filter((position) => !positions.some((other) => isNewer(other, position)));
+  const getPointKey = ({ kind, location }) => [kind, location.lat, location.lon].join().replace(/\W/g, "_");
+  const relayedMarkers = view.markers
+    .filter((marker) => !markers.some((other) => getPointKey(other) === getPointKey(marker)))
+    .map((marker) => ({ ...marker, message_id: getPointKey(marker), call_sign: "command", created_at_s: view.created_at_s }));
+  return {
+    positions: [...positions.filter((position) => !teammates.some((other) => isNewer(other, position))), ...teammates],
+    markers: [...markers, ...relayedMarkers],
+    shapes,
+  };
+}
+
+/** Return the lines between the gaps of `track`. */
+function splitTrack(track) {
+  const lines = [];
+  for (const position of track) {
+    if (position.is_after_gap || !lines.length) lines.push([]);
+    lines.at(-1).push(getLatLng(position));
+  }
+  return lines;
+}
+
 function moveToFront(items, key) {
   return [...items].sort((left, right) => (right.key === key) - (left.key === key));
 }
@@ -124,7 +161,7 @@ function createRow(item) {
       "aria-current": item.isSelected,
       click: (event) => event.detail > 1 && event.preventDefault(), // A double click must not deselect.
     },
-    ...(item.marker_id ? createMarkerRowContent(item) : createPositionRowContent(item)),
+    ...(item.kind ? createMarkerRowContent(item) : createPositionRowContent(item)),
   );
 }
 
@@ -134,11 +171,16 @@ class MapView {
   #firstRowKey; // Selected without a row. Existing rows never move under the pointer.
   #shouldFitBounds = true;
   #isListingMarkers = false;
+  #isShowingShapes = false;
   #positions = [];
   #markers = [];
+  #shapes = [];
+  #shapeLayer = null;
   #map = null;
   #dotLayer = null;
   #markerLayer = null;
+  #trackLayer = null;
+  #selectedTrack = {};
   #form = null;
   #track = L.polyline([], {
     renderer: L.svg({ pane: "track" }),
@@ -191,8 +233,9 @@ class MapView {
       : null;
     this.#listPane.hidden = this.#newLink.hidden = isForm;
     if (isForm) this.#listPane.after(this.#form.element);
-    this.#selection = isForm ? "" : selection;
-    this.#shouldFitBounds = Boolean(this.#selection);
+    this.#isShowingShapes = selection === SHAPES_SELECTION;
+    this.#selection = isForm || this.#isShowingShapes ? "" : selection;
+    this.#shouldFitBounds = Boolean(this.#selection) || this.#isShowingShapes;
     if (!this.#selection) return;
     this.#isListingMarkers = selection.startsWith(MARKER_PREFIX);
     const row = this.#list.querySelector(`[href="#map/${selection}"]`);
@@ -204,7 +247,8 @@ class MapView {
   async refreshView() {
     this.#map ??= this.#createMap();
     const selection = this.#selection;
-    const [{ positions }, { markers }] = await Promise.all(["/positions", "/markers"].map(getJson));
+    const { positions, markers, shapes } = await fetchContents(this.#state.status);
+    this.#shapes = shapes;
     const selectedPosition = positions.find((position) => position.address === selection);
     const track = selectedPosition ? await this.#fetchTrack(selectedPosition) : [];
     if (!this.#container.isConnected || selection !== this.#selection) return;
@@ -220,8 +264,9 @@ class MapView {
       : "That member has sent no position to this node.";
     this.#selectionError.textContent = selection && !selected ? error : "";
     if (this.#shouldFitBounds) this.#fitPositions(selected ? [selected, ...track] : this.#listOverview());
-    this.#track.setLatLngs(track.map(getLatLng));
+    this.#track.setLatLngs(splitTrack(track));
     this.#dotLayer.renderPositions(moveToFront(this.#positions, selection));
+    this.#shapeLayer.renderShapes(shapes);
     this.#markerLayer.renderMarkers(this.#markers, !this.#form);
     renderList(
       this.#coordinateBar,
@@ -231,6 +276,7 @@ class MapView {
     );
     this.#renderRows();
     await this.#form?.refreshForm(this.#map, positions, this.#state.status.address);
+    this.#trackLayer.refreshTracks();
   }
 
   closeView() {
@@ -240,41 +286,34 @@ class MapView {
 
   async #fetchTrack({ address, fixed_at_s: fixedAtS }) {
     const sinceS = Math.max(0, Math.floor(fixedAtS - TRACK_DURATION_S));
-    return (await getJson(`/positions/${address}?since_s=${sinceS}&limit=${TRACK_POINT_COUNT_MAX}`))
-      .positions;
+    const path = `/positions/${address}?since_s=${sinceS}&limit=${TRACK_POINT_COUNT_MAX}`;
+    const { path: lastPath, fetchedAtMs } = this.#selectedTrack;
+    if (this.#trackLayer.takeChange(address) || path !== lastPath || Date.now() - fetchedAtMs > TRACK_REUSE_MS)
+      this.#selectedTrack = { ...(await getJson(path)), path, fetchedAtMs: Date.now() };
+    return this.#selectedTrack.positions;
   }
 
   #createMap() {
-    // One canvas draws thousands of dots quickly.
-    const map = L.map(this.#container, {
-      renderer: L.canvas(),
-      minZoom: 1,
-      maxZoom: ZOOM_MAX,
-      zoomAnimation: false,
-      fadeAnimation: false,
-    });
-    map.attributionControl.setPrefix("Leaflet");
+    const map = createBaseMap(this.#container, (text) => (this.#tileError.textContent = text));
     map.createPane("track").style.zIndex = 300; // Between the tiles and the dots.
     map.createPane("labels").style.zIndex = 350;
-    addGraticule(map);
     this.#restoreViewport(map);
     this.#dotLayer = new DotLayer(map);
     this.#markerLayer = new MarkerLayer(map);
+    this.#shapeLayer = new ShapeLayer(map);
+    this.#trackLayer = new TrackLayer(map, this.#state);
+    this.#container.after(this.#trackLayer.control);
     map.on("click", ({ latlng, containerPoint }) => {
       if (this.#form) this.#form.setLocation({ lat: latlng.lat, lon: latlng.wrap().lng });
       else this.#dotLayer.selectNearestCluster(containerPoint);
     });
-    for (const component of [L.control.scale(), this.#track]) component.addTo(map);
-    addTiles(map).catch((error) => (this.#tileError.textContent = `No map tiles: ${error.message}`));
-    const observer = new ResizeObserver(() => map.invalidateSize());
-    observer.observe(this.#container);
-    return map.on("unload", () => observer.disconnect());
+    return map.addLayer(this.#track);
   }
 
   /** Keep the center and zoom that the user chose across a change of view and a reload. */
   #restoreViewport(map) {
     const viewport = JSON.parse(sessionStorage.getItem(VIEWPORT_STORAGE_KEY));
-    this.#shouldFitBounds = !viewport || Boolean(this.#selection);
+    this.#shouldFitBounds = !viewport || Boolean(this.#selection) || this.#isShowingShapes;
     map.setView(...(viewport ?? [[20, 0], 2]));
     map.on("zoomend dragend", () =>
       sessionStorage.setItem(VIEWPORT_STORAGE_KEY, JSON.stringify([map.getCenter(), map.getZoom()])),
@@ -294,7 +333,11 @@ class MapView {
     const current = items.filter(
       (item) => item.hasSos || getAgeS(item.fixed_at_s ?? item.created_at_s) < OVERVIEW_AGE_MAX_S,
     );
-    return current.length ? current : items;
+    const bounds = this.#shapes.length ? getShapeBounds(this.#shapes) : null;
+    const corners = [bounds?.getSouthWest(), bounds?.getNorthEast()]
+      .filter(Boolean)
+      .map(({ lat, lng }) => ({ location: { lat, lon: lng } }));
+    return current.length || bounds ? [...current, ...corners] : items;
   }
 
   #renderRows() {

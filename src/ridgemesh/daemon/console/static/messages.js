@@ -101,11 +101,11 @@ function createConversation(conversation, state) {
   const olderButton = createButton("button", "Show older messages", loadOlderMessages);
   olderButton.hidden = true;
   const scroller = createElement("div.scroll.thread", {}, thread, olderButton);
-  const { form, options, optionsButton } = createComposer(conversation, () => scroller.scrollTo(0, 0));
+  const { form, note, refreshNote, options, optionsButton } = createComposer(conversation, () => scroller.scrollTo(0, 0));
   const readMarker = new ReadMarker(conversation, scroller, loadOlderMessages);
   const toolbar = createDetailToolbar("#messages", conversation.title, optionsButton);
   return {
-    elements: [toolbar, createAudienceBar(conversation, state), readMarker.element, scroller, options, form],
+    elements: [toolbar, createAudienceBar(conversation, state), readMarker.element, scroller, note, options, form],
     async refreshView() {
       const expectedCount = pageCount * PAGE_SIZE;
       const { messages, unreadRowIds } = await fetchConversation(conversation, pageCount);
@@ -113,6 +113,7 @@ function createConversation(conversation, state) {
       renderList(thread, messages, createMessage, getMessageKey);
       olderButton.hidden = messages.length < expectedCount;
       await readMarker.updateMark(unreadRowIds);
+      await refreshNote();
     },
   };
 }

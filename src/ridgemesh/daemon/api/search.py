@@ -1,0 +1,27 @@
+"""Registers the routes that docs/reference/search.md describes."""
+
+from collections.abc import Callable
+from pathlib import Path
+
+from ridgemesh.daemon.api.briefing import BriefingApi
+from ridgemesh.daemon.api.forms import FormApi
+from ridgemesh.daemon.api.http_server import HttpServer
+from ridgemesh.daemon.api.mailbox import Mailbox
+from ridgemesh.daemon.api.people import PeopleApi
+from ridgemesh.daemon.api.shapes import ShapeApi
+from ridgemesh.daemon.api.tracks import TrackApi
+from ridgemesh.daemon.api.uploads import Uploads
+from ridgemesh.incident.accountability import Accountability
+
+
+def register_search_routes(
+    server: HttpServer,
+    mailbox: Mailbox,
+    database_path: Path,
+    read_accountability: Callable[[], Accountability],
+) -> None:
+    uploads = Uploads(server)
+    ShapeApi(server, mailbox, TrackApi(server, mailbox.messenger.context), uploads)
+    PeopleApi(server, mailbox, read_accountability)
+    BriefingApi(server, mailbox, uploads)
+    FormApi(server, mailbox, database_path)

@@ -1,0 +1,192 @@
+"""Reads the shapes in a GeoJSON, GPX, KML or KMZ file, as CalTopo and Google Earth save them."""
+
+import json
+import re
+import zlib
+from collections.abc import Iterator
+from hashlib import sha256
+from io import BytesIO
+from typing import Any, NamedTuple
+from xml.etree.ElementTree import Element, ParseError, tostring
+from zipfile import BadZipFile, ZipFile
+
+import gpxpy
+from defusedxml import ElementTree
+from gpxpy.gpx import GPXException
+
+from ridgemesh.core.errors import InputError
+from ridgemesh.daemon.field_schema import UPLOAD_BYTES_MAX
+from ridgemesh.incident.search.geometry import Dimension, Geometry, encode_geometry
+from ridgemesh.incident.search.planar import simplify_geojson
+from ridgemesh.incident.search.shapes import (
+    NAME_LENGTH_MAX,
+    SHAPE_COUNT_MAX,
+    WIDTH_M_DEFAULT,
+    WIDTH_M_MAX,
+    Shape,
+    ShapeKind,
+    fold_name,
+)
+
+_RECORDED_CLASSES = "AppTrack", "LiveTrack"  # CalTopo's.
+_LAST_SEEN_PATTERN = re.compile(r"\b(IPP|LKP|PLS)\b|(?i:\blast[ -](seen|known)\b)")
+_HAZARD_PATTERN = re.compile(r"\b(hazard|danger)", re.IGNORECASE)
+
+
+class _Feature(NamedTuple):
+    name: object
+    geometry: object  # As in GeoJSON, or None for a recorded track.
+    kind: object = None
+    width_m: object = None
+
+
+class ImportedShapes(NamedTuple):
+    shapes: list[Shape]
+    skipped_track_count: int  # A recorded track is no segment.
+
+
+def parse_shape_file(data: bytes) -> ImportedShapes:
+    """Raise `InputError` unless the file has at least one shape, and all are valid."""
+    try:
+        features = list(_generate_features(data))
+    except (
+        BadZipFile,
+        EOFError,
+        GPXException,
+        LookupError,
+        ParseError,
+        RecursionError,
+        RuntimeError,
+        ValueError,
+        zlib.error,
+    ) as error:
+        raise InputError(f"the file is not valid GeoJSON, GPX, KML or KMZ: {error!s:.200}") from error
+    drawn = [feature for feature in features if feature.geometry is not None]
+    if not 0 < len(drawn) <= SHAPE_COUNT_MAX:
+        note = f" and {len(features) - len(drawn)} recorded tracks" * (len(features) > len(drawn))
+        raise InputError(f"the file has {len(drawn)} shapes{note}, expected 1 to {SHAPE_COUNT_MAX} shapes")
+    shapes: dict[str, Shape] = {}
+    for number, feature in enumerate(drawn, 1):
+        try:
+            shape = _create_shape(feature)
+        except InputError as error:
+            raise InputError(f"shape {number}, {feature.name!r:.60}: {error}") from error
+        names = (shape.name, *(f"{shape.name[: NAME_LENGTH_MAX - 6]} ({n})" for n in range(2, number + 1)))
+        name = next(name for name in names if fold_name(name) not in shapes)
+        shapes[fold_name(name)] = shape._replace(name=name)
+    return ImportedShapes(list(shapes.values()), len(features) - len(drawn))
+
+
+def _create_shape(feature: _Feature) -> Shape:
+    geometry = simplify_geojson(feature.geometry)
+    text = "" if feature.name is None else str(feature.name)
+    name = " ".join("".join(c if c.isprintable() else " " for c in text).split())[:NAME_LENGTH_MAX].strip()
+    name = name or f"Unnamed {sha256(encode_geometry(geometry)).hexdigest()[:4]}"
+    is_width = isinstance(feature.width_m, int) and 0 < feature.width_m <= WIDTH_M_MAX
+    width_m = int(str(feature.width_m)) if is_width and feature.width_m is not True else WIDTH_M_DEFAULT
+    return Shape(name, _select_kind(feature, text, geometry), geometry, width_m=width_m)
+
+
+def _select_kind(feature: _Feature, name: str, geometry: Geometry) -> ShapeKind:
+    if feature.kind in list(ShapeKind):
+        return ShapeKind(str(feature.kind))
+    if _HAZARD_PATTERN.search(f"{name} {feature.kind}"):
+        return ShapeKind.HAZARD
+    if geometry.dimension is not Dimension.POINT:
+        return ShapeKind.SEGMENT
+    return ShapeKind.LAST_SEEN if _LAST_SEEN_PATTERN.search(name) else ShapeKind.REFERENCE
+
+
+def _generate_features(data: bytes) -> Iterator[_Feature]:
+    if data.startswith(b"PK"):
+        with ZipFile(BytesIO(data)) as archive:
+            names = [name for name in archive.namelist() if name.lower().endswith(".kml")]
+            if not names:
+                raise ValueError("the archive has no .kml file")
+            with archive.open(names[0]) as file:
+                data = file.read(UPLOAD_BYTES_MAX + 1)
+        if len(data) > UPLOAD_BYTES_MAX:
+            raise ValueError(f"{names[0]} exceeds {UPLOAD_BYTES_MAX} bytes")
+    if not re.match(rb"[\s\0\xef\xbb\xbf\xfe\xff]*<", data):
+        return _generate_geojson_features(json.loads(data))
+    root = ElementTree.fromstring(data.lstrip())
+    for element in root.iter():
+        element.tag = element.tag.rpartition("}")[2]
+    if root.tag == "gpx":
+        return _generate_gpx_features(root)
+    if root.tag == "kml":
+        return filter(None, map(_parse_placemark, root.iter("Placemark")))
+    raise ValueError(f"its root element is <{root.tag:.40}>")
+
+
+def _generate_geojson_features(document: Any) -> Iterator[_Feature]:
+    match document:
+        case {"features": list(items)} | list(items):
+            for item in items:
+                yield from _generate_geojson_features(item)
+        case {"geometry": None}:  # A folder or an operational period.
+            pass
+        case {"geometry": geometry}:
+            properties = document["properties"] if isinstance(document.get("properties"), dict) else {}
+            values = {key.lower(): value for key, value in properties.items() if value not in (None, "")}
+            name = next((values[key] for key in ("title", "name", "letter", "number") if key in values), None)
+            is_recorded = values.get("class") in _RECORDED_CLASSES or values.get("kind") == "track"
+            kind = values.get("kind", values.get("marker-symbol"))
+            yield _Feature(name, None if is_recorded else geometry, kind, values.get("width_m"))
+        case {"coordinates": _} | {"geometries": _}:
+            yield _Feature(None, document)
+        case {"properties": _}:
+            pass
+        case _:
+            raise ValueError(f"{json.dumps(document):.60} is no feature or geometry")
+
+
+def _generate_gpx_features(root: Element) -> Iterator[_Feature]:
+    """GPX has no areas, so programs write one as a track that ends where it starts."""
+    document = gpxpy.parse(tostring(root, encoding="unicode"))
+    for point in document.waypoints:
+        geometry = {"type": "Point", "coordinates": [point.longitude, point.latitude]}
+        yield _Feature(point.name, geometry, point.type or point.symbol)
+    items: list[tuple[Any, list[Any]]] = [(route, [route.points]) for route in document.routes]
+    items += ((track, [segment.points for segment in track.segments]) for track in document.tracks)
+    for item, lines in items:
+        paths = [[(point.longitude, point.latitude) for point in line] for line in lines if len(line) > 1]
+        is_recorded = (
+            len({point.time for line in lines for point in line}) > 2
+            and paths[:1]
+            and paths[0][0] != paths[0][-1]
+        )
+        if paths:
+            yield _Feature(
+                item.name,
+                None if is_recorded else {"type": "MultiLineString", "coordinates": paths},
+                item.type,
+            )
+
+
+def _parse_placemark(placemark: Element) -> _Feature | None:
+    def parse_paths(element: Element, pattern: str) -> list[list[list[float]]]:
+        texts = (re.sub(r"\s*,\s*", ",", child.text or "") for child in element.iterfind(pattern))
+        return [[list(map(float, item.split(",")[:2])) for item in text.split()] for text in texts]
+
+    name, kind = placemark.findtext("name"), placemark.findtext("ExtendedData/Data[@name='kind']/value")
+    polygons = [
+        parse_paths(polygon, "outerBoundaryIs//coordinates")
+        + parse_paths(polygon, "innerBoundaryIs//coordinates")
+        for polygon in placemark.iter("Polygon")
+    ]
+    lines = parse_paths(placemark, ".//LineString/coordinates") or parse_paths(
+        placemark, "LinearRing/coordinates"
+    )
+    points = [point for path in parse_paths(placemark, ".//Point/coordinates") for point in path]
+    if placemark.find(".//Track") is not None:
+        return _Feature(name, None)
+    # A point beside an outline only positions its label.
+    for type_name, coordinates in (
+        ("MultiPolygon", polygons),
+        ("MultiLineString", lines),
+        ("MultiPoint", points),
+    ):
+        if coordinates:
+            return _Feature(name, {"type": type_name, "coordinates": coordinates}, kind)
+    return None

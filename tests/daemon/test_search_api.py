@@ -1,0 +1,123 @@
+"""The commands for a search, against a coordinator as a real process."""
+
+import json
+import re
+import time
+from pathlib import Path
+
+import pytest
+from support.api import invoke_command, send_request
+from support.inboxes import add_inbox_messages
+from support.processes import provision_member
+from support.search import create_photo
+
+from ridgemesh.daemon.schema import REQUEST_BODY_BYTES_MAX
+from ridgemesh.messaging.model import Location, Marker, MarkerKind
+from ridgemesh.messaging.track_report import TrackFix, create_track_report
+
+pytestmark = pytest.mark.slow
+
+MARKUP = "<script>&"
+
+
+@pytest.fixture
+def base(tmp_path, start_node, create_listener):
+    directory = provision_member(tmp_path / "base", "Base", create_listener().getsockname()[1])
+    start_node(directory)
+    return directory
+
+
+def run_command(directory, *arguments):
+    result = invoke_command(directory, *map(str, arguments))
+    assert result.exit_code == 0, result.output
+    return result.output
+
+
+def test_large_file_is_imported_assigned_and_exported(base, tmp_path):
+    path = tmp_path / "segments.kml"
+    path.write_bytes(
+        Path(__file__).with_name("shape_files").joinpath("earth.kml").read_bytes()
+        + b" " * 3 * REQUEST_BODY_BYTES_MAX
+    )
+    assert "1 were left out" in run_command(base, "segment", "import", path)
+    assert "not in the roster" in invoke_command(base, "segment", "set", "aa 101", "--team", "Team 2").output
+    assert "team Team 1, 1 pending" in run_command(
+        base, "segment", "set", "aa 101", "--team", "team-1", "--width", 30
+    )
+    run_command(base, "segment", "import", path)
+    run_command(base, "segment", "remove", "lkp")
+    assert re.search(
+        r"AA 101  segment .* ha, 0% swept at 30 m since .*Team 1", run_command(base, "segment", "list")
+    )
+    run_command(base, "segment", "export", "-o", tmp_path / "out.json")
+    features = json.loads((tmp_path / "out.json").read_text())["features"]
+    assert [feature["properties"]["team"] for feature in features] == ["Team 1", None]
+
+
+def test_cursor_returns_only_the_tracks_and_positions_that_have_changed(base):
+    def add_report(time_s):
+        report = create_track_report(Location(46.501, 7.8), time_s, [TrackFix(time_s - 30, 46.5, 7.8)])
+        add_inbox_messages(base, [("Team 1", time_s, report)], is_to_command=True)
+
+    hour_s = int(time.time()) // 3600 * 3600 - 7200
+    add_report(hour_s + 1000)
+    first, row_id = (
+        send_request(base, "GET", "/tracks")[1],
+        send_request(base, "GET", "/positions?after_row_id=0")[1]["last_row_id"],
+    )
+    assert [(track["start_s"], track["lines"]) for track in first["tracks"]] == [
+        (hour_s, [[[4650000, 100], [780001, -1]]])
+    ]
+    assert send_request(base, "GET", f"/tracks?cursor={first['cursor']}")[1]["tracks"] == []
+    assert send_request(base, "GET", f"/positions?after_row_id={row_id}")[1]["positions"] == []
+    add_report(hour_s + 4600)
+    assert [
+        t["start_s"] for t in send_request(base, "GET", f"/tracks?cursor={first['cursor']}")[1]["tracks"]
+    ] == [hour_s + 3600]
+    assert len(send_request(base, "GET", f"/positions?after_row_id={row_id}")[1]["positions"]) == 1
+    track = send_request(base, "GET", "/positions/Team%201")[1]["positions"]
+    assert [position.get("is_after_gap") for position in track] == [None, None, True, None]
+
+
+def test_forms_have_the_people_orders_clues_and_voice_traffic_of_their_period_as_text(base, tmp_path):
+    run_command(base, "incident", "open", "Hiker", "--at", "2020-01-01")
+    run_command(base, "person", "sign-in", "team 1", f"Ana {MARKUP}", "--contact", "555 0100")
+    run_command(base, "team", "set", "Hasty", "Team 1", "--assignment", f"Sweep {MARKUP}")
+    assert "deployed since" in run_command(base, "person", "set", "deployed", "--team", "hasty")
+    run_command(base, "record", "voice", "Helicopter", f"Lifting {MARKUP}")
+    run_command(base, "record", "voice", "Helicopter", "Earlier", "--at", "2020-01-02 08:00")
+    clue = Marker(MarkerKind.CLUE, Location(46.5, 7.8), f"Glove {MARKUP}")
+    add_inbox_messages(base, [("Team 1", time.time(), clue)], is_to_command=True)
+    (photo_path := tmp_path / "photo.jpg").write_bytes(create_photo())
+    assert "Clue 1, ruled out" in run_command(
+        base, "clue", "set", 1, "--status", "ruled-out", "--photo", photo_path
+    )
+    run_command(base, "clue", "photo", 1, tmp_path / "clue.webp")
+    assert 0 < (tmp_path / "clue.webp").stat().st_size <= 3000
+
+    expected_words = {"204": "Sweep", "211": "Ana", "214": "Glove", "309": "Lifting", "clues": "Glove"}
+    for name, word in expected_words.items():
+        page = run_command(base, "record", "form", name, "--since", "2020-01-03")
+        assert f"{word} &lt;script&gt;&amp;" in page and MARKUP not in page and "Earlier" not in page
+        assert word not in run_command(base, "record", "form", name, "--until", "2020-01-03")
+    assert "Earlier" in run_command(base, "record", "form", "309")
+    assert f"not signed out: Ana {MARKUP}" in run_command(base, "incident", "close")
+
+
+@pytest.mark.parametrize(
+    ("path", "body", "expected_error"),
+    [
+        ("/people", {"members": ["Team 1"], "status": "deployed"}, "give the person's name"),
+        ("/people", {"members": ["Air Desk"], "name": "Ana"}, "not a handheld"),
+        ("/shapes", {"name": "A", "geometry": {"type": "Polygon", "coordinates": 3}}, "cannot be saved"),
+        ("/shapes", {"name": "\n", "geometry": {"type": "Point", "coordinates": [7, 46]}}, "printable"),
+        ("/shapes/import", {"upload_id": "absent"}, "no upload"),
+        ("/uploads/a/5", {}, "has 0 bytes"),
+        ("/uploads/a/16777216", {}, "16 MiB"),
+        ("/briefing", {"text": "x" * 1001}, "1001 bytes"),
+        ("/voice-log", {"sender": "A", "text": "B", "time_s": 1e12}, "in the past"),
+    ],
+)
+def test_invalid_request_is_refused_with_its_cause(directories, path, body, expected_error):
+    status, response = send_request(directories["Base"], "POST", path, json.dumps(body))
+    assert status in (400, 404) and expected_error in response["error"]
