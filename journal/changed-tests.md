@@ -280,7 +280,7 @@ Their author lists these, and nobody else has reviewed them yet. Paths are in `t
 | Test | Mechanism | What covers the behavior |
 | --- | --- | --- |
 | `test_alert_backup.py`: `cache_keeps_the_newest_copies`, `refreshes_keep_a_copy`; `test_sos_ends.py`: `ends_do_not_evict` | The gateway's cache of SOS copies | `picture_outlives_a_store_that_has_wrapped_around`, and the store's own tests |
-| `test_sos_ends.py`: `copy_of_another_entry_than_an_sos`, `end_under_an_earlier_command_key` | Unsigned copies, of which only an SOS was accepted | `streams/test_sealing.py`. **A revoked coordinator's records now count, so it can forge a cancellation.** |
+| `test_sos_ends.py`: `copy_of_another_entry_than_an_sos` | Unsigned copies, of which only an SOS was accepted | `streams/test_sealing.py`. |
 | `test_second_copy.py`: `fragments_with_a_gap`, `duplicate_is_not_proven_before_a_peer` | Commit requests | `streams/test_command_transport.py` |
 
 ## Ported
@@ -290,7 +290,8 @@ Their author lists these, and nobody else has reviewed them yet. Paths are in `t
 | `test_second_copy.py`, 15 cases | At the same moment, the second copy may be at a peer or in a gateway's store. Five names follow that. `while_it_waits` now drops the store's answers to keep the wait open. |
 | `test_handover.py` | Seven tests run with the store, and again with a failing store and the sender's retention. `each_kind` allows a proof to be replaced. `restarts_of_the_sender` compares the texts in any order. `costs_few_packets` requires none. `earlier_search` sets the clocks back instead of a row. `overlap_without_a_fetch` gives the peer nothing. `ended_sos` also runs with the store intact. |
 | `test_alert_backup.py`, `test_sos_ends.py` | The next shift also gets ended alerts and acknowledgements, so they compare the active alerts. It gets all 45 alerts of one sender and a whole long text. `cannot_read_a_copy` opens the store's records. |
-| `test_sos_ends.py`: `open_after_its_closure_has_failed[revocation]`, `night_without_power[True]` | **They required that a revoked coordinator's closure hides the SOS of a silent sender.** The first now requires `open` at once, and the second uses a closure that is over 72 hours old. |
+| `test_sos_ends.py`: `open_after_its_closure_has_failed[revocation]`, `night_without_power[True]` | **They required that a revoked coordinator's closure hides the SOS of a silent sender.** The first now requires `open` at once, and the second turns that rule off, to test the contact alone. |
+| `test_sos_ends.py`: `end_under_an_earlier_command_key` | It is `end_that_a_revoked_coordinator_has_forged_is_ignored`, with four forgeries, in a store and in a checkpoint. |
 | `test_replication.py` | The new message types and send queue. One entry fewer, since no reception entry is written. The fault test drops the datagrams of both types. |
 | `test_equal_views.py` | The observer gets every author's version of each entry, as from the streams. That found a bug: a refilled author kept a recipient's time and no expiry. |
 | `test_takeover.py`: `long_submission` | It counts at the member channel, and also requires that the online peer gets the entry. |

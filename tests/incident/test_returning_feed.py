@@ -1,5 +1,6 @@
 """A coordinator that missed the end of an SOS leaves no false alert on TAK."""
 
+from functools import partial
 from unittest.mock import Mock
 from xml.etree.ElementTree import fromstring
 
@@ -64,7 +65,8 @@ def test_flapping_uplink_does_not_silence_the_feed_of_a_lone_coordinator(stable_
     delay_s = 0
     for second in range(stable_s + 120):
         if second >= stable_s and second % 12 in (0, 2):  # A connection, and its registration 2 s later.
-            call_node(day, replica.handle_uplink_ready if second % 12 else replica.handle_uplink_connected)
+            handle_ready = partial(replica.handle_uplink_ready, 2)
+            call_node(day, handle_ready if second % 12 else replica.handle_uplink_connected)
         simulation.advance_time(1)
         delay_s = 0 if arbiter.acquire_feed(None) else delay_s + 1
         assert second < stable_s or delay_s <= delay_s_max

@@ -4,7 +4,13 @@ from unittest.mock import Mock, patch
 from xml.etree.ElementTree import fromstring
 
 import pytest
-from support.command import create_command_district, exchange_logs, raise_alert, submit_message
+from support.command import (
+    create_command_district,
+    exchange_logs,
+    list_log_bodies,
+    raise_alert,
+    submit_message,
+)
 from support.membership import revoke_node
 from support.messaging import MemberNetwork
 from support.simulation import call_node, create_chain
@@ -15,8 +21,7 @@ from ridgemesh.daemon.feeds.cot_feed import CotFeed
 from ridgemesh.daemon.feeds.sources import FeedArbiter
 from ridgemesh.daemon.feeds.tracks import TrackQuery
 from ridgemesh.incident.groups import GroupService
-from ridgemesh.incident.log import ALARM_AGE_S_MAX
-from ridgemesh.incident.log_entries import MessageEntry
+from ridgemesh.incident.log_entries import MessageEntry, RecordsEntry
 from ridgemesh.incident.sos import SOS_EXPIRY_S, SosService
 from ridgemesh.incident.team_changes import TeamService
 from ridgemesh.messaging.delivery.records import MessageRecord, encode_record
@@ -25,6 +30,8 @@ from ridgemesh.messaging.notices import resend_message
 from ridgemesh.messaging.store.notices import list_received_copies, list_sent_copies
 from ridgemesh.messaging.store.positions import Position
 from ridgemesh.messaging.store.tracks import TrackReader
+from ridgemesh.messaging.versioned.alert_notices import convert_alert_notice, create_cancellation
+from ridgemesh.messaging.versioned.codec import encode_records
 
 
 class AlertRig:
@@ -291,6 +298,31 @@ def test_copy_at_a_gateway_that_was_off_does_not_reopen_an_sos(expected, is_stal
     simulation.restart_node(simulation.gateways[not is_stale_copy_first])
     simulation.advance_time(120)
     assert list_states(night.node) == [expected]
+
+
+@pytest.mark.parametrize("is_in_checkpoint", [False, True])
+@pytest.mark.parametrize("forgery", ["cancellation", "signed_by_the_thief", "forwarded_closure", "record"])
+def test_end_that_a_revoked_coordinator_has_forged_is_ignored(forgery, is_in_checkpoint):
+    simulation = create_day_shift()
+    (day, night), sender = simulation.coordinators, simulation.handhelds[0]
+    notice_id, messenger = raise_alert(simulation, sender), day.node.messenger
+    notice = {
+        "cancellation": Notice(NoticeKind.SOS_CANCEL, notice_id),
+        "signed_by_the_thief": create_cancellation(messenger.context.identity, notice_id, False),
+    }.get(forgery, Notice(NoticeKind.SOS_CLOSE, notice_id))
+    plaintext = encode_record(MessageRecord(1, 1, True, notice))
+    entry = MessageEntry(sender.address, [(bytes(32), COMMAND_RECIPIENT)], plaintext, 1.0)
+    if forgery == "record":
+        entry = RecordsEntry(encode_records([convert_alert_notice(notice)]))
+    messenger.merge_entries([entry.encode()])
+    day.host.schedule_timer()
+    simulation.advance_time(130 if is_in_checkpoint else 3)
+    for node in day, *simulation.handhelds:
+        simulation.crash_node(node)
+    simulation.restart_node(night)
+    revoke_node(simulation, day, publisher=night)
+    simulation.advance_time(60)
+    assert entry.encode() in list_log_bodies(night.store) and list_states(night.node) == ["open"]
 
 
 @pytest.mark.parametrize("change", ["revocation", "new team"])
@@ -682,11 +714,12 @@ def test_logged_reopening_suffices_at_a_peer_that_has_no_contact(rig):
 
 @pytest.mark.slow
 @pytest.mark.parametrize("is_author_revoked", [False, True])
-def test_contact_before_a_night_without_power_reopens_no_sos(rig, is_author_revoked):
+def test_contact_before_a_night_without_power_reopens_no_sos(rig, is_author_revoked, monkeypatch):
     """The steady clock omits that night, so the closure seems to have expired before the contact."""
+    monkeypatch.setattr("ridgemesh.incident.sos_monitor.ALARM_AGE_S_MAX", 0)  # No closure is void.
     rig.other.reboot_host()
     expire_closure(rig, False)
-    rig.other.clock_error_s = 86_400 + is_author_revoked * ALARM_AGE_S_MAX  # A recent closure would be void.
+    rig.other.clock_error_s = 86_400
     rig.other.reboot_host()
     if is_author_revoked:
         rig.network.revoke_member(rig.base)

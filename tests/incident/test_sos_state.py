@@ -1,19 +1,27 @@
 """The state of an SOS follows from its record: in any order, from the right authors, and after an upgrade."""
 
 from itertools import permutations
+from random import Random
 
 import pytest
 from support.command import create_command_district, exchange_logs, list_log_bodies, raise_alert
 from support.messaging import MemberNetwork
 from support.simulation import call_node
 
+from ridgemesh.crypto.envelope import TAG_BYTES
+from ridgemesh.crypto.identity import generate_identity
 from ridgemesh.crypto.roster import Role
 from ridgemesh.incident.sos import SOS_EXPIRY_S, SosService
-from ridgemesh.messaging.delivery.records import MessageRecord, encode_record, parse_record
+from ridgemesh.messaging.delivery.records import (
+    ENVELOPE_BYTES_MAX,
+    MessageRecord,
+    encode_record,
+    parse_record,
+)
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, Notice, NoticeKind
 from ridgemesh.messaging.store.database import open_database
 from ridgemesh.messaging.store.notices import list_received_copies, list_sent_copies
-from ridgemesh.messaging.versioned.alert_notices import UPDATE_KINDS, create_alert_notice
+from ridgemesh.messaging.versioned.alert_notices import UPDATE_KINDS, create_alert_notice, create_cancellation
 
 
 class AlertDistrict(MemberNetwork):
@@ -40,7 +48,10 @@ class AlertDistrict(MemberNetwork):
 @pytest.mark.parametrize("kind", UPDATE_KINDS)
 def test_update_with_its_record_survives_encoding(kind):
     is_cancellation = kind is NoticeKind.SOS_CANCEL
-    notice = create_alert_notice(kind, b"notice", "SOS of Alpha", 7 * (not is_cancellation), is_cancellation)
+    notice = create_alert_notice(kind, b"notice", "SOS of Alpha", 7)
+    if is_cancellation:
+        notice = create_cancellation(generate_identity(Random(1)), b"notice", True)
+        assert len(encode_record(MessageRecord(1, 2, True, notice))) < ENVELOPE_BYTES_MAX - TAG_BYTES
     assert parse_record(encode_record(MessageRecord(1, 2, False, notice))).content == notice
 
 
@@ -172,7 +183,7 @@ def test_relayed_cancellation_is_sent_by_one_coordinator_once():
     simulation = create_command_district(3, handheld_count=2)
     sender = simulation.handhelds[0]
     notice_id = raise_alert(simulation, sender)
-    notice = create_alert_notice(NoticeKind.SOS_CANCEL, notice_id, is_nearby_alerted=True)
+    notice = create_cancellation(sender.node.messenger.context.identity, notice_id, is_nearby_alerted=True)
     call_node(
         sender,
         sender.node.messenger.send_notice,

@@ -38,6 +38,7 @@ from ridgemesh.gateway.peers.messages import (
     parse_attachment_batch,
     parse_delivery,
 )
+from ridgemesh.gateway.peers.owners import OwnerTable
 from ridgemesh.gateway.peers.replication import Replicator
 from ridgemesh.gateway.peers.routing import DeliveryRouter
 from ridgemesh.gateway.ports import NodePort
@@ -49,7 +50,7 @@ from ridgemesh.gateway.whitelist.journal import Journal
 from ridgemesh.gateway.whitelist.tables import Whitelist
 from ridgemesh.radio.traffic import is_lookup_part
 
-RADIO_STATE_BYTES_MIN = 10_960
+RADIO_STATE_BYTES_MIN = 10_688
 
 # Handhelds' paths have their own tunnel, so that the gateway can reach its peers before it restores them.
 _HANDHELD_TUNNEL_HASH = sha256(b"ridgemesh handhelds").digest()
@@ -120,14 +121,15 @@ class Boundary:
         )
         self._replicator = Replicator(arena, self.channel, self._journal, self.whitelist)
         self._pacer = AnnouncePacer(self._session, self.channel, now_s)
-        # Its table of owners comes out of `radio_bytes`, so that the whitelist keeps its capacity.
         self._log = LogServer(arena, log_flash, self.channel, uplink, random)
         self._create_forwarders(arena, radio_parameters, custody_flash, now_s)
 
     def _create_whitelist(self, arena: Arena, short_address: int, radio_bytes: int, now_s: float) -> None:
         """Give the whitelist all of `arena` but `radio_bytes` and the state of the parts that follow it."""
         later_parts = BoundaryFilter, Replicator, HoldQueue, RadioBacklog, DeliveryRouter, InboundForwarder
-        reserved_bytes = radio_bytes + sum(part.STATE_BYTES for part in (PeerChannel, *later_parts))
+        reserved_bytes = radio_bytes + sum(
+            part.STATE_BYTES for part in (PeerChannel, OwnerTable, *later_parts)
+        )
         whitelist = self.whitelist = Whitelist(
             arena,
             reserved_bytes,

@@ -5,7 +5,7 @@ digest, so two logs with equal last digests have equal entries.
 """
 
 import math
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from contextlib import nullcontext, suppress
 
 from ridgemesh.core.errors import MalformedPacketError
@@ -56,7 +56,9 @@ from ridgemesh.messaging.store.messages import ConstraintError, EncodedMessage, 
 from ridgemesh.messaging.store.notices import list_sent_copies
 from ridgemesh.messaging.store.sos import record_answer_failures
 from ridgemesh.messaging.store.versioned import merge_record
+from ridgemesh.messaging.versioned.alert_notices import is_cancellation_signed
 from ridgemesh.messaging.versioned.codec import parse_records
+from ridgemesh.messaging.versioned.kinds import RecordKind
 
 ALARM_AGE_S_MAX = 72 * 3600  # An older emergency message is history, and is only unread.
 
@@ -148,22 +150,32 @@ class IncidentLog:
         self.append_entry(OrderEntry(message_id, key, fix_key))
 
     def merge_entries(
-        self, bodies: Sequence[bytes], utc_s: float, clock_offset_s: float
+        self,
+        bodies: Sequence[bytes],
+        utc_s: float,
+        clock_offset_s: float,
+        revoked_sources: Mapping[bytes, bytes] = {},
     ) -> list[MessageEvent]:
         """Save another log's encoded entries in one commit, and return an event for each changed message.
 
         `utc_s` is the current Unix time, or infinity if it is unknown. An entry that is malformed, or that
-        conflicts with a saved message, enters the log and changes nothing else.
+        conflicts with a saved message, enters the log and changes nothing else. So does an unsigned end of
+        an SOS whose body is in `revoked_sources`, with the revoked coordinator that has published it.
         """
         messages: list[_Message] = []
         with self._store.open_transaction():
-            for entry, key, body in map(_parse_row, bodies):
+            for data in bodies:
+                entry, key, body = _parse_row(data)
                 if not self._append_row(entry, key, body):
-                    if isinstance(entry, MessageEntry) and entry.copies[0][1] == COMMAND_RECIPIENT:
-                        with suppress(MalformedPacketError):
-                            self._compare_receptions(entry, key)
-                    continue
+                    if not isinstance(entry, MessageEntry):
+                        continue
+                    with suppress(MalformedPacketError):
+                        self._compare_versions(entry, key)
+                    if not _find_alert_end(entry):  # An end may have been rejected from another source.
+                        continue
                 try:
+                    if data in revoked_sources:
+                        self._check_alert_end(entry, revoked_sources[data])
                     # Most entries are contacts, whose single statement needs no savepoint.
                     with nullcontext() if isinstance(entry, ContactEntry) else self._store.open_transaction():
                         messages += self._apply_entry(entry, utc_s, clock_offset_s)
@@ -263,15 +275,24 @@ class IncidentLog:
                 merge_record(self._store, create_incident_record(Incident(*entry, archived_at_s=None)))
             case RecordsEntry():
                 for record in parse_records(entry.data):
-                    merge_record(self._store, record)
+                    if record.kind != RecordKind.ALERT:  # It changes only with a notice, which a person sees.
+                        merge_record(self._store, record)
             case OpaqueEntry():
                 raise MalformedPacketError(f"log entry of {len(entry.body)} bytes has an unknown layout")
         return []
 
-    def _compare_receptions(self, entry: MessageEntry, key: bytes) -> None:
+    def _check_alert_end(self, entry: LogEntry | OpaqueEntry, source: bytes) -> None:
+        """Reject an end of an SOS that `source` may have forged. `SosMonitor` undoes its own closures."""
+        if isinstance(entry, MessageEntry) and entry.author != source and (end := _find_alert_end(entry)):
+            author = self._roster.find_record(entry.author) if self._roster else None
+            if not (author and is_cancellation_signed(end, author.public_key)):
+                raise MalformedPacketError(f"only the revoked {source.hex()} attests the end of an SOS")
+
+    def _compare_versions(self, entry: MessageEntry, key: bytes) -> None:
         """Every coordinator gets each version of `entry`, and shows the time nearest to that of writing."""
         own_entry, message_id = self.find_message_entry(key), entry.copies[0][0]
-        if own_entry is None or own_entry.saved_at_s == entry.saved_at_s:
+        is_reception = entry.copies[0][1] == COMMAND_RECIPIENT
+        if own_entry is None or own_entry.saved_at_s == entry.saved_at_s or not is_reception:
             return
         is_similar = abs(entry.saved_at_s - own_entry.saved_at_s) < _VERSION_TOLERANCE_S
         if key in self.provisional_rows and is_similar:
@@ -432,6 +453,14 @@ class IncidentLog:
             return False
         is_recipient = message.recipient == signer.address or signer.role is Role.COORDINATOR
         return is_recipient and proof.is_signed_by(signer, roster)
+
+
+def _find_alert_end(entry: MessageEntry) -> Notice | None:
+    with suppress(MalformedPacketError):
+        content = parse_message_record(entry.plaintext).content
+        if isinstance(content, Notice) and content.kind in (NoticeKind.SOS_CANCEL, NoticeKind.SOS_CLOSE):
+            return content
+    return None
 
 
 def _create_contact(address: bytes, heard_at_s: float) -> ContactEntry:

@@ -34,7 +34,7 @@ _ROSTER_TIMEOUT_S = 600.0  # A proof that no roster has verified in this time is
 
 
 class OutboxArbiter(NamedTuple):
-    """Functions of an author's address or a lease id, and the time. `Replica` documents them."""
+    """Functions of an author's address or a lease id, and the time. `ArbitratingReplica` documents them."""
 
     acquire_outbox_lease: Callable[[bytes, Mapping[float, float], float], bool]
     get_author_time_s: Callable[[bytes, float, float], float | None]
@@ -91,9 +91,13 @@ class SharedOutbox:
     def handle_roster_change(self, now_s: float) -> None:
         self._is_roster_new, self._poll_due_s = True, now_s
 
-    def merge_entries(self, bodies: list[bytes]) -> None:
+    def merge_entries(self, bodies: list[bytes], revoked_sources: Mapping[bytes, bytes] = {}) -> None:
         context = self._context
-        self._emit_events(self._log.merge_entries(bodies, context.get_utc_s(), context.clock.get_offset_s()))
+        self._emit_events(
+            self._log.merge_entries(
+                bodies, context.get_utc_s(), context.clock.get_offset_s(), revoked_sources
+            )
+        )
 
     def handle_timer(self, now_s: float) -> None:
         if now_s < self.get_timer():

@@ -43,6 +43,7 @@ from ridgemesh.messaging.versioned.alert_notices import (
     AlertAnswer,
     convert_alert_notice,
     create_alert_notice,
+    create_cancellation,
     get_notice_answer,
 )
 
@@ -154,7 +155,7 @@ class SosService:
         if alert.cancellation is None:
             copies = list_sent_copies(self._store, NoticeKind.SOS, notice_id)
             is_nearby = is_nearby_alerted(self._store, notice_id)
-            notice = create_alert_notice(NoticeKind.SOS_CANCEL, notice_id, is_nearby_alerted=is_nearby)
+            notice = create_cancellation(self._context.identity, notice_id, is_nearby)
             original = None  # All copies are one written message, which a recipient shows once.
             with self._messenger.fanout.open_transaction():
                 for is_emergency in True, False:

@@ -188,10 +188,11 @@ class CommandTransport(MemberTransport):
             state_keys = {
                 compute_message_key(message.message_id)
                 for message in messages
-                if message.is_emergency or isinstance(message.content, Notice | Marker)
+                if isinstance(message.content, Notice | Marker)
             }
             for request in requests:
-                self._answer_request(request, not state_keys.isdisjoint(request.keys), now_s)
+                is_state = request.delivery.packet.is_emergency or not state_keys.isdisjoint(request.keys)
+                self._answer_request(request, is_state, now_s)
 
     def _handle_request(self, request: _Request, now_s: float) -> None:
         rejected_count = self._messenger.rejected_count

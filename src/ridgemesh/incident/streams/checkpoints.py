@@ -9,6 +9,7 @@ import math
 from dataclasses import dataclass
 
 from ridgemesh.core.errors import MalformedPacketError
+from ridgemesh.core.sizes import ADDRESS_BYTES
 from ridgemesh.gateway.log_store.messages import (
     CHUNK_BYTES_MAX,
     CheckpointChunk,
@@ -64,7 +65,7 @@ class Checkpoints:
         self._transfers: dict[int, _Transfer] = {}  # By gateway.
         self._known_ids = {0}  # Of the checkpoints that this boot has read or written.
         self._rejected_labels: set[tuple[int, CheckpointLabel]] = set()  # With their gateways.
-        self._unmerged_bodies: list[bytes] = []
+        self._unmerged_bodies: list[tuple[bytes, bytes]] = []  # Each after its checkpoint's author.
         self._merge_due_s = math.inf
         self._state_row_ids: list[int] = []  # Of the entries that are state and no message.
         self._scanned_row_id = 0
@@ -185,7 +186,8 @@ class Checkpoints:
 
     def _open_checkpoint(self, gateway: int, transfer: _Transfer, now_s: float) -> None:
         try:
-            self._unmerged_bodies += self._sealer.open_checkpoint(transfer.label.checkpoint_id, transfer.data)
+            bodies = self._sealer.open_checkpoint(transfer.label.checkpoint_id, transfer.data)
+            self._unmerged_bodies += ((transfer.data[:ADDRESS_BYTES], body) for body in bodies)
             self._merge_due_s = now_s
         except OutdatedRosterError:
             return

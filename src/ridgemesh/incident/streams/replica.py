@@ -65,7 +65,7 @@ class StreamReplica:
         self._context, self._roster, self._log = context, context.roster, log
         self._is_backlogged, self._is_uplink_registering = is_backlogged, is_uplink_registering
         sealer = Sealer(context.identity, context.short_address, context.roster)
-        streams = self.streams = StreamLog(context, log, messenger.merge_entries)
+        streams = self.streams = StreamLog(context, log, messenger.get_shared_outbox().merge_entries)
         self.publisher = Publisher(streams, self.list_peers, send_message, send_bulk, context.random)
         self.follower = Follower(streams, self.publisher, send_message)
         self.reader = StoreReader(streams, sealer, send_message, self._is_read_deferred, context.random)

@@ -16,6 +16,7 @@ from zlib import crc32
 
 from ridgemesh.core.bounded import insert_bounded
 from ridgemesh.core.ranges import RangeSet
+from ridgemesh.core.sizes import ADDRESS_BYTES
 from ridgemesh.gateway.log_store.messages import Count, Run
 from ridgemesh.incident.log import IncidentLog, compute_entry_key
 from ridgemesh.incident.log_entries import ArchivedEntry
@@ -45,11 +46,14 @@ def get_bucket_index(stream_id: bytes) -> int:
 class StreamLog:
     """Its memory changes only after a commit. Any method may raise `StorageError`.
 
-    `merge_bodies` saves encoded entries in `log`, and reports their messages.
+    `merge_bodies` is `SharedOutbox.merge_entries`.
     """
 
     def __init__(
-        self, context: MessagingContext, log: IncidentLog, merge_bodies: Callable[[list[bytes]], None]
+        self,
+        context: MessagingContext,
+        log: IncidentLog,
+        merge_bodies: Callable[[list[bytes], dict[bytes, bytes]], None],
     ) -> None:
         # The time only makes a follower fetch newer streams first.
         incarnation = (int(context.get_utc_s()) % 2**32).to_bytes(4) + context.random.randbytes(4)
@@ -58,6 +62,7 @@ class StreamLog:
         self.held: dict[bytes, RangeSet] = {}  # By stream id.
         self.change_count = 0  # Of `held`.
         self._store, self._log, self._merge_bodies = context.store, log, merge_bodies
+        self._is_revoked = context.is_revoked
         self._numbers: dict[bytes, int] = {}  # By stream id.
         self._last_number = _SETTLED_NUMBER
         self._bucket_digests = [0] * BUCKET_COUNT
@@ -128,18 +133,23 @@ class StreamLog:
             self._save_entries(entries, ())
             self._store.call_after_commit(partial(self._record_own_rows, rows, gaps))
 
-    def merge_entries(self, entries: Sequence[StreamEntry], state_bodies: Sequence[bytes] = ()) -> None:
-        """Save the new ones among `entries` in one commit, and `state_bodies`, which belong to no stream."""
+    def merge_entries(
+        self, entries: Sequence[StreamEntry], state: Sequence[tuple[bytes, bytes]] = ()
+    ) -> None:
+        """Save the new `entries` in one commit, and `state`: bodies after their checkpoint's author."""
         entries = [
             entry
             for entry in entries
             if entry.stream_id != self.own_id and entry.sequence not in self.held.get(entry.stream_id, ())
         ]
-        if not (bodies := [*state_bodies, *(entry.body for entry in entries)]):
+        sources = [*state, *((entry.stream_id[:ADDRESS_BYTES], entry.body) for entry in entries)]
+        if not (bodies := [body for _, body in sources]):
             return
+        revoked = set(filter(self._is_revoked, {author for author, _ in sources}))
+        attested = {body for author, body in sources if author not in revoked}
         with self._store.open_transaction():
             last_row_id = self._log.read_head().row_id
-            self._merge_bodies(bodies)
+            self._merge_bodies(bodies, {body: author for author, body in sources if body not in attested})
             new_rows = log_rows.list_rows(self._store, last_row_id, self._log.read_head().row_id)
             rows = {row.body: row for row in new_rows}
             keys = {body: compute_entry_key(body) for body in bodies if body not in rows}

@@ -76,11 +76,14 @@ def list_unproven_answer_ids(store: MessageStore) -> list[bytes]:
 
 
 def list_closure_authors(store: MessageStore, after_steady_s: float) -> list[tuple[bytes, bytes]]:
-    """Return the notice id and the author of each other node's closure after `after_steady_s`."""
+    """Return the notice id and the author of each other node's closure, if it or its SOS is that recent."""
     rows = store.execute_statement(
-        "SELECT notice_id, author FROM outbox WHERE notice_kind = 'sos_close' AND author IS NOT NULL"
-        " AND created_at_s - clock_offset_s > ?1 UNION SELECT notice_id, coalesce(author, sender) FROM inbox"
-        " WHERE notice_kind = 'sos_close' AND received_at_s - clock_offset_s > ?1",
+        "SELECT DISTINCT notice_id, author FROM ("
+        " SELECT notice_id, author, created_at_s - clock_offset_s AS time_s"
+        " FROM outbox WHERE notice_kind = 'sos_close' AND author IS NOT NULL"
+        " UNION ALL SELECT notice_id, coalesce(author, sender), received_at_s - clock_offset_s"
+        " FROM inbox WHERE notice_kind = 'sos_close') WHERE time_s > ?1 OR notice_id IN"
+        " (SELECT notice_id FROM inbox WHERE notice_kind = 'sos' AND received_at_s - clock_offset_s > ?1)",
         after_steady_s,
     )
     return [(notice_id, author) for notice_id, author in rows]

@@ -9,6 +9,7 @@ from dataclasses import replace
 from typing import NamedTuple
 
 from ridgemesh.core.sizes import NOTICE_ID_BYTES
+from ridgemesh.crypto.identity import Identity, verify_signature
 from ridgemesh.messaging.model import Notice, NoticeKind
 from ridgemesh.messaging.versioned.codec import SEQUENCE_MAX, encode_records, parse_records
 from ridgemesh.messaging.versioned.core import SHARED_WRITER, Data, Value, VersionedRecord
@@ -17,6 +18,7 @@ from ridgemesh.messaging.versioned.kinds import AlertField, RecordKind
 ANSWER_KINDS = NoticeKind.SOS_OPEN, NoticeKind.SOS_ACK, NoticeKind.SOS_CLOSE
 UPDATE_KINDS = *ANSWER_KINDS, NoticeKind.SOS_CANCEL
 
+_CANCELLATION_DOMAIN = b"ridgemesh sos cancellation 1"
 # Up to schema 7, only its text told the round of an answer.
 _UNVERSIONED_ROUND = re.compile(r" is (?:open|closed) again(?: \((\d{1,9})\))?$")
 
@@ -40,15 +42,29 @@ def get_notice_answer(notice: Notice) -> AlertAnswer:
     return get_record_answer(convert_alert_notice(notice))
 
 
-def create_alert_notice(
-    kind: NoticeKind, notice_id: bytes, text: str = "", round_number: int = 0, is_nearby_alerted: bool = False
-) -> Notice:
+def create_alert_notice(kind: NoticeKind, notice_id: bytes, text: str = "", round_number: int = 0) -> Notice:
     """A notice of the first round implies its record, and so takes no bytes for it."""
     notice = Notice(kind, notice_id, text)
-    if not (round_number or is_nearby_alerted):
+    if not round_number:
         return notice
-    record = _create_record(notice, round_number, is_nearby_alerted, text)
-    return replace(notice, records=encode_records([record]))
+    return replace(notice, records=encode_records([_create_record(notice, round_number, False, text)]))
+
+
+def create_cancellation(identity: Identity, notice_id: bytes, is_nearby_alerted: bool) -> Notice:
+    """Its sender signs it, because a coordinator can log any other message under the sender's name."""
+    notice, signature = (
+        Notice(NoticeKind.SOS_CANCEL, notice_id),
+        identity.sign(_CANCELLATION_DOMAIN + notice_id),
+    )
+    return replace(notice, records=encode_records([_create_record(notice, 0, is_nearby_alerted, signature)]))
+
+
+def is_cancellation_signed(notice: Notice, public_key: bytes) -> bool:
+    values = parse_records(notice.records)[0].get_values(AlertField.CANCELLATION) if notice.records else ()
+    signatures = (value.data for value in values if isinstance(value.data, bytes))
+    return any(
+        verify_signature(public_key, data, _CANCELLATION_DOMAIN + notice.notice_id) for data in signatures
+    )
 
 
 def describe_alert(data: bytes, record: VersionedRecord) -> Notice | None:
