@@ -249,6 +249,9 @@ class Messenger:
         """Return why the message is still pending, or None if it is not."""
         return self._outbox.get_pending_reason(message_id)
 
+    def is_emergency_awaiting_uplink(self) -> bool:
+        return not self.context.network.has_uplink and self._has_active_emergency()
+
     def is_emergency_awaiting_coordinator(self) -> bool:
         """Return whether an emergency is pending or open while the roster has no coordinator."""
         return self._has_active_emergency() and self._members.find_destination(COMMAND_RECIPIENT) is None

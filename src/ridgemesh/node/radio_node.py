@@ -18,6 +18,7 @@ class RadioNode(Node):
     """A subclass assigns the result of `_create_radio` to `radio` in its constructor."""
 
     UPDATER_TYPE = MembershipUpdater
+    DISTRIBUTOR_TYPE = RadioDistributor
 
     updater: MembershipUpdater
     radio: RadioNetwork
@@ -34,7 +35,7 @@ class RadioNode(Node):
     def _create_radio(self, network_type: type[NetworkT], now_s: float, **arguments: Any) -> NetworkT:
         context = self.context
         assert context.modem is not None
-        self._radio_updates = RadioDistributor(
+        self._radio_updates = self.DISTRIBUTOR_TYPE(
             context, self.updater, lambda: self.radio.congestion_level, self._list_cell_members, now_s
         )
         radio = network_type(

@@ -46,9 +46,14 @@ def test_revoked_device_with_modified_software_never_gets_the_key(name, monkeypa
     monkeypatch.setattr(updater, "_is_revoked", lambda: False)
     monkeypatch.setattr(updater, "_is_key_recipient", lambda: True)
     district.revoke_members(name)
-    district.simulation.advance_time(3 * 3600)
+    district.simulation.advance_time(2 * 3600)
+    node = district.nodes[name]
+    updater.roster.statements.number = updater.roster.number = 1  # It now asks for the key first.
+    call_node(node, SosService(node.node.messenger).send_alert, None)
+    district.simulation.advance_time(900)
 
     assert updater.roster.number == 2 and list_outdated_names(district) == [name]
+    assert district.nodes["coordinator0"].list_inbox_contents() == []
 
 
 @pytest.mark.slow

@@ -1,5 +1,6 @@
 """A relay that follows the statement. It needs a certificate only to grant its holder a new key."""
 
+from ridgemesh.node.certificates.radio_distributor import StatementDistributor
 from ridgemesh.node.certificates.updater import StatementUpdater
 from ridgemesh.node.context import NodeContext
 from ridgemesh.node.relay import RelayNode, RouterNode
@@ -11,6 +12,7 @@ class CertifiedRouterNode(RouterNode):
     """What relays and gateways share: the statement, and remote commands."""
 
     UPDATER_TYPE = StatementUpdater
+    DISTRIBUTOR_TYPE = StatementDistributor
 
     updater: StatementUpdater
 

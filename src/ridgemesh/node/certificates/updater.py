@@ -11,7 +11,7 @@ from ridgemesh.core.arena import Arena
 from ridgemesh.core.errors import MalformedPacketError, StorageError
 from ridgemesh.crypto.certificate import RefusalCause
 from ridgemesh.crypto.certified_roster import CertifiedRoster
-from ridgemesh.crypto.key_chain import UNKNOWN_EPOCH, unwrap_grant, wrap_grant
+from ridgemesh.crypto.key_chain import UNKNOWN_EPOCH, KeyGrant, unwrap_grant, wrap_grant
 from ridgemesh.crypto.roster import Member
 from ridgemesh.crypto.snapshot import import_snapshot, parse_snapshot
 from ridgemesh.crypto.statement import HEAD_BYTES_MAX, compute_page_hash
@@ -31,11 +31,12 @@ from ridgemesh.node.updates.messages import (
 from ridgemesh.node.updates.radio_distributor import compute_payload_bytes_max
 from ridgemesh.node.updates.updater import MembershipObserver, MembershipUpdater
 
+_OFFER_MARK = 0xFF  # As the offset of a request, which no head reaches.
 _NOTIFICATION_DELAY_S = 0.1  # Merges the certificates of one batch into one change.
 
 
 class StatementUpdater(MembershipUpdater):
-    """A node takes a key only after the whole statement of its epoch, so no revoked member gets it."""
+    """A node grants a key only if it has the whole statement of its epoch, so no revoked member gets it."""
 
     PUBLIC_TYPES = UpdateType.UPDATE_CHUNK, UpdateType.REVOCATION_PAGE
 
@@ -45,6 +46,8 @@ class StatementUpdater(MembershipUpdater):
         assert isinstance(context.roster, CertifiedRoster)
         self.roster = context.roster
         self.refusal: RefusalCause | None = None  # The last verdict of a gateway on this handheld.
+        self.prefers_key = False  # The next request asks for the key ahead of the statement.
+        self.should_offer_certificate = False  # It does so with the start of the certificate.
         self._notification_due_s = math.inf
         self._payload_bytes_max = compute_payload_bytes_max(context.radio_parameters)
         self._offer_offset: int | None = None  # In the own certificate, which a neighbor has demanded.
@@ -66,13 +69,13 @@ class StatementUpdater(MembershipUpdater):
     def observe_radio_message(
         self, sender: int, message: UpdateMessage, is_addressed: bool, now_s: float
     ) -> UpdateMessage:
-        """Take the chunk out of an offer, which leaves an ordinary request for the key."""
+        """Take the chunk out of an offer, which leaves a request for the key."""
         membership = self.membership
         if message.message_type == UpdateType.CERTIFICATE_OFFER and len(message.payload) > NONCE_BYTES:
             if is_addressed:
                 self._receive_certificate_chunk(sender, message.payload[NONCE_BYTES:], now_s)
-            payload = REQUEST.pack(0, message.payload[:NONCE_BYTES])
-            return message._replace(message_type=UpdateType.REQUEST, payload=payload)
+            payload = REQUEST.pack(_OFFER_MARK, message.payload[:NONCE_BYTES])
+            return message._replace(message_type=UpdateType.EARLY_KEY_REQUEST, payload=payload)
         if message.message_type == UpdateType.ADVERTISEMENT and message.version[1] == membership.key_epoch:
             is_age_unknown = self._is_handheld and not membership.is_key_age_known
             self._is_phase_shared = is_age_unknown and parse_key_phase(message.payload) == self.phase
@@ -96,7 +99,9 @@ class StatementUpdater(MembershipUpdater):
             None,
             False,
         )
-        if missing_page := self.roster.statements.missing_page:
+        if offset is None and self.should_offer_certificate:
+            offset = 0
+        if not self.prefers_key and (missing_page := self.roster.statements.missing_page):
             if self._received_bytes:
                 return request
             payload = PAGE_REQUEST.pack(missing_page[0], int.from_bytes(missing_page[1][:2]))
@@ -106,10 +111,7 @@ class StatementUpdater(MembershipUpdater):
             return self.create_message(UpdateType.CERTIFICATE_REQUEST, payload)
         if offset is not None and (chunk := self._encode_own_chunk(offset, NONCE_BYTES)):
             return self.create_message(UpdateType.CERTIFICATE_OFFER, self._nonce + chunk)
-        return request
-
-    def create_early_request(self, key_epoch: int) -> UpdateMessage:
-        return self.create_request()
+        return request._replace(message_type=UpdateType.EARLY_KEY_REQUEST) if self.prefers_key else request
 
     def create_response(
         self, requester: int, request: UpdateMessage, chunk_bytes: int, now_s: float, grant_bytes: int = 0
@@ -120,7 +122,14 @@ class StatementUpdater(MembershipUpdater):
         if request.message_type == UpdateType.CERTIFICATE_REQUEST:
             chunk = self._encode_own_chunk(int.from_bytes(request.payload), 0)
             return self.create_message(UpdateType.CERTIFICATE_CHUNK, chunk) if chunk else None
-        if request.version[0] < self.roster.number:
+        is_outdated = request.version[0] < self.roster.number
+        if request.message_type == UpdateType.EARLY_KEY_REQUEST:
+            if request.version == self.version and request.payload[0] != _OFFER_MARK:  # It is a probe.
+                return None
+            is_void = self.roster.has_record(requester) and not self.roster.get_key_recipient(requester)
+            is_outdated &= is_void or request.version[1] >= self.membership.key_epoch
+            request = request._replace(message_type=UpdateType.REQUEST, payload=b"\0" + request.payload[1:])
+        if is_outdated:
             return self.create_statement_part(request, max(chunk_bytes, grant_bytes - CHUNK_HEADER.size))
         if request.message_type != UpdateType.REQUEST:
             return None
@@ -223,6 +232,12 @@ class StatementUpdater(MembershipUpdater):
         certificate_count = len(self.roster.certificates.list_short_addresses())
         return super().get_status() | {"admission": admission, "certificate_count": certificate_count}
 
+    def _apply_grant(self, grant: KeyGrant, now_s: float) -> bool:
+        """Only a handheld takes a key ahead of its statement, and it passes that key on to nobody."""
+        if self._is_handheld and grant.epoch > self.roster.key_epoch:
+            return self._apply_key(grant, None, now_s)
+        return super()._apply_grant(grant, now_s)
+
     def _get_assembler(self) -> CertificateAssembler:
         return CertificateAssembler(self.roster.register)
 
@@ -292,6 +307,7 @@ class StatementUpdater(MembershipUpdater):
         """A revoked node stops as soon as it knows, and so does not pass the statement on."""
         self._save_register(True, now_s)
         self.membership.is_revoked = self._is_revoked()
+        self.membership.is_key_withheld = self.membership.key_epoch > self.roster.key_epoch
         if self.membership.is_revoked:
             return
         if self.roster.number != previous_number and self.roster.statements.has_forked:
