@@ -19,8 +19,15 @@ class StatementDistributor(RadioDistributor):
         """Ask `router` for a newer key or statement without waiting for its advertisement."""
         if self._request_due_s == math.inf and self._is_router(router) and not self._updater.is_excluded:
             self._server, self._server_margin_db, self._server_epoch = router, -math.inf, 0
+            self._is_request_urgent = True
             self._request_due_s = now_s + self._draw_delay_s(0, _PROBE_DELAY_S)
             self._update_due_time()
+
+    def handle_stale_neighbor(self, sender: int, now_s: float) -> None:
+        """A new handheld has only the newest key, with which a router may not send yet."""
+        super().handle_stale_neighbor(sender, now_s)
+        if self._is_handheld and self._updater.version[1] < self._membership.key_epoch:
+            self.probe_router(sender, now_s)
 
     def _take_request(self, now_s: float) -> UpdateMessage:
         updater, self._early_epoch = self._updater, 0
