@@ -1,0 +1,126 @@
+"""Simulate the busiest tree of each generated district alone, in cells with a given plan.
+
+Nearly all late messages of a district are in one tree, and that tree costs a tenth of the district's CPU time.
+Its handhelds neither walk nor have another tree to move to, and no other tree shares its frequencies, so
+confirm a gain with `--whole`. journal/cell-scheduler.md has the results. Exits 1 if a promise is broken.
+"""
+
+import math
+import os
+import statistics
+import sys
+from collections import Counter
+from concurrent.futures import ProcessPoolExecutor
+from itertools import product
+from random import Random
+
+import click
+from field import parse_seeds
+
+from ridgemesh.testbed.scenario.generator import GeneratorOptions, generate_scenario
+from ridgemesh.testbed.scenario.model import parse_scenario
+from ridgemesh.testbed.scenario.uplinks import list_names
+from ridgemesh.testbed.sim.given_plan import create_given_plan
+from ridgemesh.testbed.sim.simulator import Simulator
+
+HARD_SEEDS = "3001,3402,5001,5004,5006,5008,5012,5013"
+ON_TIME_S = 120
+
+
+def find_busiest_tree(document):
+    """Return the names of the relays and handhelds of the planned tree whose handhelds have most messages."""
+    radios = [name for role in ("gateway", "relay", "handheld") for name in list_names(document, role)]
+    names = dict(enumerate(radios, 1))
+    plan = create_given_plan(parse_scenario(document), {name: key for key, name in names.items()}, 0)
+    roots = {names[relay]: share.root for relay, share in plan.shares.items()}
+    roots |= {names[handheld]: plan.shares[relay].root for handheld, relay in plan.cells.items()}
+    counts = Counter(roots.get(event.get(key)) for event in document["events"] for key in ("from", "to"))
+    busiest_root = max(filter(None, counts), key=counts.get)
+    return {name for name, root in roots.items() if root == busiest_root}
+
+
+def extract_tree(document):
+    """Return `document` without the other trees. A teammate in one of those is replaced by one in this."""
+    radios = find_busiest_tree(document)
+    is_removed = {node["name"]: "lat" in node and node["name"] not in radios for node in document["nodes"]}
+    handhelds = [name for name in list_names(document, "handheld") if name in radios]
+    random, events = Random(document["seed"]), []
+    for event in document["events"]:
+        if event["type"] != "send" or radios.isdisjoint((event["from"], event["to"])):
+            continue
+        ends = {key: event[key] for key in ("from", "to")}
+        if absent_key := next((key for key, name in ends.items() if is_removed.get(name)), None):
+            if random.random() < 0.5:  # The replacement adds as much work as this removes.
+                continue
+            ends[absent_key] = random.choice([name for name in handhelds if name not in ends.values()])
+        events.append(event | ends)
+    return document | {
+        "nodes": [node for node in document["nodes"] if not is_removed[node["name"]]],
+        "links": [link for link in document["links"] if radios.issuperset(link[:2])],
+        "events": events,
+    }
+
+
+def create_simulator(seed, load, repeat_index, is_whole, **options):
+    """`repeat_index` changes the run's random draws, but neither the district nor its traffic."""
+    defaults = {"coordinators": 2, "warmup": 900, "duration": 1200, "drain": ON_TIME_S + 5}
+    document = generate_scenario(
+        GeneratorOptions(
+            seed, load, field=True, command=True, frequencies=8, given_plan=True, **defaults | options
+        )
+    )
+    document = document if is_whole else extract_tree(document)
+    document["backbone"] |= {"destinations": 200, "announces_per_s": 1}
+    document["events"] = [event for event in document["events"] if event["type"] != "announce_burst"]
+    return Simulator(parse_scenario(document | {"seed": seed + 10_000 * repeat_index}))
+
+
+def measure_run(simulator):
+    """Return the sorted times to proof, the proofs an hour, and the number of violations."""
+    violation_count, scenario = len(simulator.run_scenario()["violations"]), simulator.scenario
+    records = simulator.runner.recorder.messages.records.values()
+    times_s = sorted(
+        (record.delivered_at_s or math.inf) - record.event.at_s
+        for record in records
+        if scenario.is_measured(record.event.at_s)
+    )
+    proof_count = sum(scenario.is_measured(record.delivered_at_s or 0) for record in records)
+    return times_s, 3600 * proof_count / scenario.duration_s, violation_count
+
+
+def run_case(arguments, options):
+    return measure_run(create_simulator(*arguments, **options))
+
+
+@click.command(help=__doc__)
+@click.option("--seeds", default=HARD_SEEDS, show_default=True, callback=parse_seeds, help="Seeds and ranges.")
+@click.option("--load", "loads", type=int, multiple=True, default=[12_000], help="Of the district, an hour.")
+@click.option("--repeats", "repeat_count", type=click.IntRange(1), default=1, help="Runs of each case.")
+@click.option("--whole", "is_whole", is_flag=True, help="Simulate the whole district.")
+@click.option("--crowd", default="", help="As for `ridgemesh scenario`.")
+@click.option("--duration", type=click.IntRange(1), default=1200, show_default=True, help="Measured seconds.")
+@click.option("--jobs", "job_count", type=click.IntRange(1), help="Processes. Default: one per core.")
+def main(seeds, loads, repeat_count, is_whole, job_count, **options):
+    cases = list(product(seeds, loads, range(repeat_count), [is_whole]))
+    late_shares, has_violation = {load: [] for load in loads}, False
+    with ProcessPoolExecutor(job_count or os.cpu_count()) as executor:
+        results = executor.map(run_case, cases, [options] * len(cases))
+        for (seed, load, *_), (times_s, goodput, violation_count) in zip(cases, results, strict=True):
+            late_shares[load].append(sum(time_s > ON_TIME_S for time_s in times_s) / len(times_s))
+            p50_s, p90_s, p99_s = (times_s[len(times_s) * percent // 100] for percent in (50, 90, 99))
+            click.echo(
+                f"{seed} {load}/h: {late_shares[load][-1]:.2%} of {len(times_s)} late, "
+                f"{p50_s:.0f}/{p90_s:.0f}/{p99_s:.0f} s, {goodput:.0f} proofs/h"
+                + f", {violation_count} VIOLATIONS" * bool(violation_count)
+            )
+            has_violation |= bool(violation_count)
+    for load, shares in late_shares.items():
+        click.echo(
+            f"{load}/h: {statistics.mean(shares):.2%} late, median {statistics.median(shares):.2%}, "
+            f"{sum(share <= 0.01 for share in shares)} of {len(shares)} pass"
+        )
+    sys.exit(has_violation)
+
+
+if __name__ == "__main__":
+    main()
