@@ -1,6 +1,6 @@
 """Simulate the busiest tree of each generated district alone, in cells with a given plan.
 
-Nearly all late messages of a district are in one tree, and that tree costs a tenth of the district's CPU time.
+Nearly all late messages of a district are in one tree, which costs a sixth of the district's CPU time.
 Its handhelds neither walk nor have another tree to move to, and no other tree shares its frequencies, so
 confirm a gain with `--whole`. journal/cell-scheduler.md has the results. Exits 1 if a promise is broken.
 """
@@ -93,7 +93,7 @@ def run_case(arguments, options):
 
 
 @click.command(help=__doc__)
-@click.option("--seeds", default=HARD_SEEDS, show_default=True, callback=parse_seeds, help="Seeds and ranges.")
+@click.option("--seeds", default=HARD_SEEDS, show_default=True, callback=parse_seeds, help="Seeds, ranges.")
 @click.option("--load", "loads", type=int, multiple=True, default=[12_000], help="Of the district, an hour.")
 @click.option("--repeats", "repeat_count", type=click.IntRange(1), default=1, help="Runs of each case.")
 @click.option("--whole", "is_whole", is_flag=True, help="Simulate the whole district.")

@@ -50,6 +50,11 @@ HEADERS = {
         st.lists(st.builds(Grant, addresses, st.integers(0, 511)), max_size=cell_headers.GRANT_COUNT_MAX).map(
             tuple
         ),
+        st.builds(
+            cell_headers.Pace,
+            st.sampled_from(cell_headers.PACE_PERIODS_S),
+            st.sampled_from(cell_headers.PACE_WAITS_S),
+        ),
     ),
     "poll": st.builds(
         PollHeader,
@@ -59,10 +64,12 @@ HEADERS = {
         price=prices,
         frequency=nibbles,
         period_s=st.integers(100, 65535).map(lambda count: count / 100),
-        lateness_s=draw_multiple(cell_headers.LATENESS_STEP_S, 0, 1023),
+        lateness_s=draw_multiple(cell_headers.LATENESS_STEP_S, 0, 511),
         grant_bytes=backlogs,
     ),
-    "response": st.builds(ResponseHeader, unicast_addresses, nibbles, nibbles, backlogs),
+    "response": st.builds(
+        ResponseHeader, unicast_addresses, nibbles, nibbles, backlogs, draw_multiple(1 / 8, 0, 255)
+    ),
     "unsolicited": st.builds(UnsolicitedHeader, unicast_addresses, st.booleans(), nibbles),
     "announcement": st.builds(
         CellAnnouncement, prices, nibbles, st.integers(0, cell_headers.DELAY_MAX_S), st.booleans()
@@ -75,7 +82,18 @@ HEADERS = {
         st.sampled_from(cell_headers.REQUEST_SIZES_BYTES),
         st.booleans(),
         byte_values,
+        st.just(False),
     ).filter(lambda header: header.request_bytes or not header.is_emergency),
+    "standing": st.builds(
+        SlotHeader,
+        unicast_addresses,
+        st.integers(0, 3),
+        st.sampled_from(SlotAccess),
+        st.sampled_from(cell_headers.STANDING_SIZES_BYTES),
+        st.just(False),
+        byte_values,
+        st.just(True),
+    ),
 }
 
 
@@ -100,7 +118,7 @@ def draw_hop(draw, sender, header):
 def test_frame_round_trips(name, data):
     header, sender = data.draw(HEADERS[name]), data.draw(addresses)
     hops = [draw_hop(data.draw, sender, header) for _ in range(data.draw(st.integers(0, 3)))]
-    if name == "slot":
+    if isinstance(header, SlotHeader):
         frame_id = create_slot_id(sender, header)
         frame = Frame(
             sender, hops, [], is_retry=header.access >= SlotAccess.RETRY, frame_id=frame_id, header=header

@@ -50,13 +50,17 @@ class Feedback:
         """Have a frame leave by `due_s`, even if it is empty."""
         self.due_s = min(self.due_s, due_s)
 
-    def add_indication(self, handheld: int) -> None:
-        """Name `handheld`, whose proof has just been sent. That makes further acknowledgements needless."""
+    def add_indication(self, handheld: int, keeps_acks: bool = False) -> None:
+        """Name `handheld`, whose proof has just been sent. That ends its repeated acknowledgements.
+
+        In a cell, a handheld inquires only about an acknowledged message, and so needs `keeps_acks`.
+        """
         indication = create_indication(handheld)
         others = [other for other in self._indications.read_records() if other.indication != indication]
         self._indications.store_records([_Indication(indication, 0), *others])
-        acks = self._acks.read_records()
-        self._acks.store_records(ack for ack in acks if ack.neighbor != handheld or not ack.sent_count)
+        if not keeps_acks:
+            acks = self._acks.read_records()
+            self._acks.store_records(ack for ack in acks if ack.neighbor != handheld or not ack.sent_count)
 
     def _remove_expired_acks(self, now_s: float) -> None:
         if now_s > self._expiry_s and self.due_s == math.inf:

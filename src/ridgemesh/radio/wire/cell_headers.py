@@ -23,8 +23,8 @@ POLL_SEQUENCE_MODULUS = 16
 POLL_HISTORY_COUNT = 4
 TIMESTAMP_STEP_S = 0.004
 TIMESTAMP_MODULUS = 256
-LATENESS_STEP_S = 0.02
-LATENESS_MAX_S = 1023 * LATENESS_STEP_S
+LATENESS_STEP_S = 0.03
+LATENESS_MAX_S = 511 * LATENESS_STEP_S
 PERIOD_STEPS_PER_S = 100
 DELAY_MAX_S = 2047
 SLOT_COUNT_MAX = GRANT_COUNT_MAX = 31
@@ -32,12 +32,15 @@ SLOT_PAYLOAD_BYTES = 3, 20, 32, 44  # An update, a location, a short text and mo
 GRANT_BYTES = 3
 GRANT_BYTES_MAX = 511
 # A request names the first of these sizes that is enough. The last ones hold two fragments and a few texts.
-REQUEST_SIZES_BYTES = (*range(0, 160, 4), *range(160, 352, 8))
+REQUEST_SIZES_BYTES = (*range(0, 160, 4), *range(160, 296, 8), *range(296, 360, 16))
 REQUEST_BYTES_MAX = REQUEST_SIZES_BYTES[-1]
+STANDING_SIZES_BYTES = 20, 40, 64  # Of standing requests, which have the remaining codes.
 BACKLOG_STEP_BYTES = 2
 BACKLOG_BYTES_MAX = 254 * BACKLOG_STEP_BYTES
+PACE_PERIODS_S = range(8, 40, 2)
+PACE_WAITS_S = range(0, 96, 6)
 
-_CELL = struct.Struct(">BBBH")  # sequence, timestamp, price, window
+_CELL = struct.Struct(">BBBBH")  # sequence, timestamp, price, pace, window
 _GRANT_SIZE_BITS = 9
 _POLL = struct.Struct(
     ">BBBHH"
@@ -45,6 +48,7 @@ _POLL = struct.Struct(
 _RESPONSE = struct.Struct(">BB")  # sequence and history, backlog
 _ANNOUNCEMENT = struct.Struct(">BH")  # price, frequency and delay
 _PERIOD_MIN_S = 1.0
+_NEEDED_PERIOD_STEPS_PER_S = 8
 _UNSOLICITED_CODE = 255  # As the backlog of a response.
 _PRICE_SCALE = 40  # Of the square root, which keeps low prices exact.
 _RETRY_FLAG, _REQUEST_FLAG = 1, 2  # In a slot's type. The first is the high bit of its `SlotAccess`.
@@ -75,6 +79,13 @@ class Grant(NamedTuple):
     payload_bytes: int
 
 
+class Pace(NamedTuple):
+    """The period of a cell's tree, and how long its backlog delays a grant. Each is rounded to 4 bits."""
+
+    period_s: float = PACE_PERIODS_S[0]
+    wait_s: float = 0
+
+
 class CellHeader(NamedTuple):
     """Opens a window: a slot for each grant, and then `slot_count` for random access."""
 
@@ -85,6 +96,7 @@ class CellHeader(NamedTuple):
     slot_payload_bytes: int
     slot_count: int
     grants: tuple[Grant, ...] = ()
+    pace: Pace = Pace()
 
 
 class PollHeader(NamedTuple):
@@ -93,11 +105,17 @@ class PollHeader(NamedTuple):
     history: int  # Bit i is set if the response to poll `sequence - 1 - i` was accepted.
     price: float  # Of the path from the sender's end of this link.
     frequency: int
-    period_s: float
+    period_s: float  # From this appointment to the next.
     lateness_s: float  # Since the start of the appointment.
     grant_bytes: int
     has_backlog: bool
     may_continue: bool
+    confirms: bool = False  # A further poll follows a response that has packets.
+
+    @property
+    def needs_response(self) -> bool:
+        """A poll with items needs one in any case. Otherwise this one only confirms the last response."""
+        return bool(self.grant_bytes or self.may_continue)
 
 
 class ResponseHeader(NamedTuple):
@@ -105,6 +123,7 @@ class ResponseHeader(NamedTuple):
     sequence: int  # Of the poll.
     history: int  # Bit i is set if the poll `sequence - i` was accepted.
     backlog_bytes: int
+    needed_period_s: float = 0  # The longest that a relay of the sender's subtree needs.
 
 
 class UnsolicitedHeader(NamedTuple):
@@ -133,6 +152,7 @@ class SlotHeader(NamedTuple):
     request_bytes: int = 0
     is_emergency: bool = False  # Of the request.
     inquiry_age_s: int = 0  # If not 0, it has missed a proof that is at most this old.
+    is_standing: bool = False  # The request is for messages that the handheld only expects.
 
     @property
     def is_granted(self) -> bool:
@@ -154,12 +174,25 @@ def _encode_backlog(size_bytes: int) -> int:
     return math.ceil(min(size_bytes, BACKLOG_BYTES_MAX) / BACKLOG_STEP_BYTES)
 
 
+def _encode_pace(pace: Pace) -> int:
+    period, wait = (
+        min(max(round((time_s - times_s.start) / times_s.step), 0), len(times_s) - 1)
+        for time_s, times_s in zip(pace, (PACE_PERIODS_S, PACE_WAITS_S), strict=True)
+    )
+    return period << 4 | wait
+
+
+def _parse_pace(code: int) -> Pace:
+    return Pace(PACE_PERIODS_S[code >> 4], PACE_WAITS_S[code & 15])
+
+
 def encode_relay_header(header: RelayHeader) -> tuple[int, bytes]:
     """Return the type and the bytes of `header`."""
     if isinstance(header, CellHeader):
         window = header.frequency << 2 | SLOT_PAYLOAD_BYTES.index(header.slot_payload_bytes)
         window = (window << 5 | header.slot_count) << 5 | len(header.grants)
-        fields = _CELL.pack(header.sequence, header.timestamp, _encode_price(header.price), window)
+        price, pace = _encode_price(header.price), _encode_pace(header.pace)
+        fields = _CELL.pack(header.sequence, header.timestamp, price, pace, window)
         return HeaderType.CELL, fields + b"".join(
             (handheld << _GRANT_SIZE_BITS | size_bytes).to_bytes(GRANT_BYTES)
             for handheld, size_bytes in header.grants
@@ -173,9 +206,16 @@ def encode_relay_header(header: RelayHeader) -> tuple[int, bytes]:
     feedback = header.sequence << POLL_HISTORY_COUNT | header.history
     if isinstance(header, ResponseHeader):
         fields = _RESPONSE.pack(feedback, _encode_backlog(header.backlog_bytes))
+        fields += min(round(header.needed_period_s * _NEEDED_PERIOD_STEPS_PER_S), 255).to_bytes()
         return HeaderType.RESPONSE, encode_compact_address(header.parent) + fields
     lateness = round(min(header.lateness_s, LATENESS_MAX_S) / LATENESS_STEP_S)
-    flags = lateness << 6 | header.frequency << 2 | header.has_backlog << 1 | header.may_continue
+    flags = (
+        lateness << 7
+        | header.confirms << 6
+        | header.frequency << 2
+        | header.has_backlog << 1
+        | header.may_continue
+    )
     fields = _POLL.pack(
         feedback,
         _encode_price(header.price),
@@ -189,7 +229,7 @@ def encode_relay_header(header: RelayHeader) -> tuple[int, bytes]:
 def parse_relay_header(header_type: int, body: bytes, offset: int) -> tuple[RelayHeader, int]:
     """Return the header at `offset` and the offset after it. May raise `IndexError` or `struct.error`."""
     if header_type == HeaderType.CELL:
-        sequence, timestamp, price, window = _CELL.unpack_from(body, offset)
+        sequence, timestamp, price, pace, window = _CELL.unpack_from(body, offset)
         start = offset + _CELL.size
         end = start + GRANT_BYTES * (window & GRANT_COUNT_MAX)
         codes = (
@@ -199,7 +239,8 @@ def parse_relay_header(header_type: int, body: bytes, offset: int) -> tuple[Rela
             Grant(code >> _GRANT_SIZE_BITS & ADDRESS_MASK, code & GRANT_BYTES_MAX) for code in codes
         )
         slots = SLOT_PAYLOAD_BYTES[window >> 10 & 3], window >> 5 & SLOT_COUNT_MAX
-        return CellHeader(sequence, timestamp, _parse_price(price), window >> 12, *slots, grants), end
+        fields = sequence, timestamp, _parse_price(price), window >> 12
+        return CellHeader(*fields, *slots, grants, _parse_pace(pace)), end
     if header_type == HeaderType.ANNOUNCEMENT:
         price, start = _ANNOUNCEMENT.unpack_from(body, offset)
         announcement = CellAnnouncement(
@@ -212,7 +253,9 @@ def parse_relay_header(header_type: int, body: bytes, offset: int) -> tuple[Rela
         if body[offset + 1] == _UNSOLICITED_CODE:
             return UnsolicitedHeader(neighbor, bool(sequence & 1), history), offset + _RESPONSE.size
         backlog_bytes = body[offset + 1] * BACKLOG_STEP_BYTES
-        return ResponseHeader(neighbor, sequence, history, backlog_bytes), offset + _RESPONSE.size
+        end = offset + _RESPONSE.size
+        period_s = body[end] / _NEEDED_PERIOD_STEPS_PER_S
+        return ResponseHeader(neighbor, sequence, history, backlog_bytes, period_s), end + 1
     _, price, grant, period, flags = _POLL.unpack_from(body, offset)
     poll = PollHeader(
         neighbor,
@@ -221,10 +264,11 @@ def parse_relay_header(header_type: int, body: bytes, offset: int) -> tuple[Rela
         price=_parse_price(price),
         frequency=flags >> 2 & 15,
         period_s=max(period / PERIOD_STEPS_PER_S, _PERIOD_MIN_S),
-        lateness_s=(flags >> 6) * LATENESS_STEP_S,
+        lateness_s=(flags >> 7) * LATENESS_STEP_S,
         grant_bytes=grant * BACKLOG_STEP_BYTES,
         has_backlog=bool(flags & 2),
         may_continue=bool(flags & 1),
+        confirms=bool(flags & 1 << 6),
     )
     return poll, offset + _POLL.size
 
@@ -241,6 +285,8 @@ def encode_slot_header(handheld: int, header: SlotHeader) -> tuple[int, bytes]:
     if not (header.request_bytes or header.inquiry_age_s):
         return header_type, fields
     request = bisect_left(REQUEST_SIZES_BYTES, header.request_bytes) | _EMERGENCY_FLAG * header.is_emergency
+    if header.is_standing:
+        request = len(REQUEST_SIZES_BYTES) + STANDING_SIZES_BYTES.index(header.request_bytes)
     inquiry = header.inquiry_age_s.to_bytes() if header.inquiry_age_s else b""
     return header_type | _REQUEST_FLAG, fields + (request | _INQUIRY_FLAG * len(inquiry)).to_bytes() + inquiry
 
@@ -253,7 +299,8 @@ def parse_slot_header(header_type: int, body: bytes) -> tuple[int, SlotHeader, i
     if header_type & _REQUEST_FLAG:
         request, has_inquiry = body[offset], bool(body[offset] & _INQUIRY_FLAG)
         header = header._replace(
-            request_bytes=REQUEST_SIZES_BYTES[request % _INQUIRY_FLAG],
+            request_bytes=(REQUEST_SIZES_BYTES + STANDING_SIZES_BYTES)[request % _INQUIRY_FLAG],
+            is_standing=request % _INQUIRY_FLAG >= len(REQUEST_SIZES_BYTES),
             is_emergency=bool(request & _EMERGENCY_FLAG),
             inquiry_age_s=body[offset + 1] if has_inquiry else 0,
         )

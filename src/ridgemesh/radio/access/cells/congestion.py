@@ -3,9 +3,10 @@
 from ridgemesh.core.radio_packet import Packet
 from ridgemesh.radio.access.congestion import CongestionControl
 from ridgemesh.radio.link.queue import QueueEntry
+from ridgemesh.radio.wire.cell_headers import Pace
 
-_PROOF_TIMEOUT_S = 45.0
-_PROOF_TIMEOUT_PER_HOP_S = 15.0  # A packet waits up to one period on each hop.
+_PROOF_TIMEOUT_S = 22.0
+_PROOF_TIMEOUT_PERIOD_COUNT = 0.5  # And one for each relay, since a packet waits up to a period there.
 _EMERGENCY_PROOF_TIMEOUT_SHARE = 0.6
 _RETRY_TIMEOUT_S = 180.0
 _ANSWER_WINDOW_SHARE = 0.3  # Cells carry more than three times the load of contention.
@@ -15,6 +16,7 @@ class CellCongestionControl(CongestionControl):
     """While `is_in_cell`, slots and polls decide when a packet leaves, so the link layer delays none."""
 
     is_in_cell = False
+    pace = Pace(15.0)  # Of a handheld's cell.
 
     @property
     def retry_timeout_s(self) -> float:
@@ -33,5 +35,6 @@ class CellCongestionControl(CongestionControl):
     def draw_proof_timeout_s(self, is_emergency: bool, now_s: float) -> float:
         if not self.is_in_cell:
             return super().draw_proof_timeout_s(is_emergency, now_s)
-        timeout_s = _PROOF_TIMEOUT_S + _PROOF_TIMEOUT_PER_HOP_S * (len(self._router.list_ancestors()) - 1)
+        period_count = _PROOF_TIMEOUT_PERIOD_COUNT + len(self._router.list_ancestors())
+        timeout_s = _PROOF_TIMEOUT_S + period_count * self.pace.period_s + self.pace.wait_s
         return timeout_s * (_EMERGENCY_PROOF_TIMEOUT_SHARE if is_emergency else 1)

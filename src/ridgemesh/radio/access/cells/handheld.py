@@ -23,6 +23,7 @@ from ridgemesh.radio.wire.frame import Frame
 _NEW_MESSAGE_HYSTERESIS = 0.33  # The message also serves as its update.
 _IDLE_HYSTERESIS = 1.4
 _BUSY_HYSTERESIS = 2.1  # It sends its unproven messages again.
+_IDLE_PRICE_WEIGHT = 0.4  # A move that needs an update or repeats messages adds to the load.
 _FAILURE_COST = 0.5  # For each unacknowledged frame in a row, after the first `_FREE_FAILURE_COUNT`.
 _FREE_FAILURE_COUNT = 2
 _SCAN_SHARE = 0.25  # Of the windows in which it has no slot.
@@ -137,14 +138,16 @@ class HandheldCellAccess(SwitchingAccess):
             self._end_scan(client, now_s)
             client.select_slot(max(now_s, self._modem.free_s), now_s)
 
-    def _change_cell(self, client: SlotClient, hysteresis: float, now_s: float) -> bool:
+    def _change_cell(
+        self, client: SlotClient, hysteresis: float, now_s: float, price_weight: float = 1.0
+    ) -> bool:
         if not client.is_congested:
             hysteresis -= min(
                 _FAILURE_COST * max(client.failure_count - _FREE_FAILURE_COUNT, 0), _BUSY_HYSTERESIS
             )
-        if self._table.compute_cost(client.cell, now_s) < hysteresis:
+        if self._table.compute_cost(client.cell, now_s, price_weight) < hysteresis:
             return False
-        relay = self._table.select_cell(client.relay, hysteresis, now_s)
+        relay = self._table.select_cell(client.relay, hysteresis, now_s, price_weight)
         if relay != client.relay:
             self._attach(relay, now_s)
         return relay != client.relay
@@ -182,6 +185,7 @@ class HandheldCellAccess(SwitchingAccess):
     ) -> None:
         parts = self._parts
         parts.router.set_preferred_parent(client.relay, now_s)
+        self._congestion.pace = header.pace
         if frame.hops:
             parts.forwarder.receive_hops(frame, data, now_s)
         client.receive_cell_frame(frame, header, len(data), now_s)
@@ -189,8 +193,9 @@ class HandheldCellAccess(SwitchingAccess):
         self._end_scan(client, now_s)
         if client.slot_s < math.inf:
             return
-        is_busy = not is_idle and parts.link.list_entries(EntryState.ACCEPTED)
-        if self._change_cell(client, _BUSY_HYSTERESIS if is_busy else _IDLE_HYSTERESIS, now_s):
+        is_busy = not is_idle and (client.awaits_grant or parts.link.list_entries(EntryState.ACCEPTED))
+        price_weight = _IDLE_PRICE_WEIGHT if is_idle or is_busy else 1.0
+        if self._change_cell(client, _BUSY_HYSTERESIS if is_busy else _IDLE_HYSTERESIS, now_s, price_weight):
             return
         if now_s >= client.contention_due_s:
             client.select_slot(max(now_s, self._modem.free_s), now_s)

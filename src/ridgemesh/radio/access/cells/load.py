@@ -10,6 +10,13 @@ from ridgemesh.radio.planning.costs import PlannerSettings, create_planner_setti
 from ridgemesh.radio.wire.cell_headers import SlotAccess
 
 _MEMORY_S = 400.0
+_WAIT_MEMORY_S = 40.0
+_REFERENCE_PERIOD_S = 15.0  # The utilization counts the overheads as if the tree had this period.
+_ACCESS_MEMORY_S = 150.0
+# Random access is due these slots: for each second, and for each decoded slot.
+_SLOTS_PER_S = 0.15
+_SLOTS_PER_ACCESS = 2.4
+_SLOTS_PER_S_PER_LEVEL = 0.12
 # A collision looks like an empty slot, and the more there are, the fewer retries arrive to show them.
 _LEVEL_CHANGES = {SlotAccess.FIRST_ATTEMPT: -0.1, SlotAccess.RETRY: 0.08, SlotAccess.LATE_RETRY: 0.4}
 _PRICE_PER_LEVEL = 0.5
@@ -35,17 +42,23 @@ def get_planner_settings(parameters: RadioParameters) -> PlannerSettings:
 
 
 class CellLoad:
-    """`activity_s` sums the time of each `Activity`. `parent_price` is that of the last poll."""
+    """`activity_s` sums the time of each `Activity`. `parent_price` is that of the last poll.
+
+    `wait_s` is the mean time for which a backlog has lately delayed the cell's handhelds.
+    """
 
     def __init__(self, parameters: RadioParameters) -> None:
         self._parameters = parameters
         self.activity_s = array("d", bytes(8 * len(Activity)))
         self.parent_price = self._path_cost = self._link_s = self._overhead_share = 0.0
         self._work_share = self._work_updated_s = self._level = self._level_updated_s = 0.0
+        self._access_rate_per_s = 0.0  # Of decoded random access slots, at `_level_updated_s`.
+        self.wait_s = self._wait_updated_s = 0.0
 
     def apply_plan(self, plan: RelayPlan, cell_overhead_s: float, now_s: float) -> None:
         self._work_share, self._work_updated_s = plan.utilization, now_s
-        self._overhead_share = cell_overhead_s / plan.period_s
+        self.wait_s, self._wait_updated_s = 0.0, now_s
+        self._overhead_share = cell_overhead_s / _REFERENCE_PERIOD_S
         self.set_path(plan)
 
     def set_path(self, plan: RelayPlan) -> None:
@@ -79,9 +92,29 @@ class CellLoad:
         self._work_share *= math.exp((self._work_updated_s - now_s) / _MEMORY_S)
         self._work_share, self._work_updated_s = self._work_share + duration_s / _MEMORY_S, now_s
 
+    def record_visit(self, duration_s: float, payload_s: float, period_s: float, now_s: float) -> None:
+        """Record either end of a visit. Its overhead recurs once in `period_s`."""
+        self.record_work(payload_s + (duration_s - payload_s) * period_s / _REFERENCE_PERIOD_S, now_s)
+
+    def record_wait(self, wait_s: float, now_s: float) -> None:
+        """`wait_s` is the age of the oldest request or packet for which the last window had no room."""
+        self.wait_s += (1 - math.exp((self._wait_updated_s - now_s) / _WAIT_MEMORY_S)) * (
+            wait_s - self.wait_s
+        )
+        self._wait_updated_s = now_s
+
     def get_congestion_level(self, now_s: float) -> float:
         return max(self._level - _CONGESTION_DECAY_PER_S * (now_s - self._level_updated_s), 0.0)
 
+    def _get_access_rate_per_s(self, now_s: float) -> float:
+        return self._access_rate_per_s * math.exp((self._level_updated_s - now_s) / _ACCESS_MEMORY_S)
+
+    def compute_slot_rate_per_s(self, now_s: float) -> float:
+        """Return how many random access slots the cell needs."""
+        rate_per_s = _SLOTS_PER_S + _SLOTS_PER_S_PER_LEVEL * self.get_congestion_level(now_s)
+        return rate_per_s + _SLOTS_PER_ACCESS * self._get_access_rate_per_s(now_s)
+
     def record_access(self, access: SlotAccess, now_s: float) -> None:
+        self._access_rate_per_s = self._get_access_rate_per_s(now_s) + 1 / _ACCESS_MEMORY_S
         level = self.get_congestion_level(now_s) + _LEVEL_CHANGES[access]
         self._level, self._level_updated_s = min(max(level, 0.0), _CONGESTION_LEVEL_MAX), now_s

@@ -232,14 +232,13 @@ class RelayCellAccess(SwitchingAccess):
             frequency = (header.frequency + context.random.randrange(1, count)) % count
             frequency = self._schedule.frequency if self._schedule.has_started else frequency
             plan = RelayPlan(0, 0, frequency, _UNPLANNED_PERIOD_S)
-        deadline_s = plan.appointment.deadline_s if plan.appointment and parent == plan.parent else 0.0
         if parent != plan.parent:
             children = tuple(visit for visit in plan.children if visit.child != parent)
             plan = plan._replace(
                 parent=parent, children=children, path_cost=header.price + _UNPLANNED_PATH_COST
             )
         self._start_plan(plan, now_s, now_s)
-        self._schedule.visitor.join_parent(parent, header.frequency, deadline_s, now_s)
+        self._schedule.visitor.join_parent(parent, header.frequency, now_s)
 
     def _enter_contention(self, now_s: float) -> None:
         if self._schedule.has_started:

@@ -2,14 +2,16 @@
 
 import math
 
+from ridgemesh.radio.access.cells.children import ChildTable
 from ridgemesh.radio.access.cells.early_copies import list_due_emergencies, send_early_copy
 from ridgemesh.radio.access.cells.packets import fill_frame
+from ridgemesh.radio.access.cells.periods import Span, approach_period_s, compute_needed_period_s
 from ridgemesh.radio.access.cells.plan import RelayPlan
 from ridgemesh.radio.access.cells.polls import Poller
 from ridgemesh.radio.access.cells.station import Station
 from ridgemesh.radio.access.cells.timing import CELL_HEADER_BYTES
 from ridgemesh.radio.access.cells.visits import Visitor
-from ridgemesh.radio.access.cells.windows import WINDOW_MIN_S, CellServer
+from ridgemesh.radio.access.cells.windows import WINDOW_MIN_S, CellServer, measure_packet_wait_s
 from ridgemesh.radio.link.queue import QueueEntry
 from ridgemesh.radio.wire.cell_headers import (
     CellAnnouncement,
@@ -21,11 +23,13 @@ from ridgemesh.radio.wire.cell_headers import (
 )
 from ridgemesh.radio.wire.frame import Frame, get_frame_id
 
-# After so many periods without a cell frame, or of a packet's or request's wait, the children wait instead.
-_STARVED_PERIOD_COUNT = 1.4
+_STARVED_S = 20.0  # After this long without a cell frame, or with a backlog, the children wait for a window.
 _FORCED_WINDOW_S = 3.6
+# The children are throttled if a packet for the cell waits this many periods, or a request this long.
+_BEHIND_PERIOD_COUNT, _BEHIND_WAIT_S = 0.75, 90.0
+_LINK_LIFETIME_S = 90.0  # After a longer interruption, a plan replaces all appointments.
 _EARLY_COPY_S = 1.5  # An early copy must not delay a visit.
-_AVAILABLE_PERIOD_COUNT_MAX = 1.2  # Of one cell frame with its grants.
+_AVAILABLE_MAX_S = 10.0  # Of one cell frame with its grants.
 # A relay without an appointment here uses contention on this frequency, and answers within these times.
 _GUEST_FRAME_BYTES = 140
 _GUEST_ANSWER_S = 1.5
@@ -35,31 +39,37 @@ _GUEST_TIMEOUT_S = 20.0
 class RelaySchedule:
     def __init__(self, station: Station) -> None:
         self._station = station
-        self._poller, self._cell = Poller(station), CellServer(station)
+        self._children = ChildTable(station)
+        self._poller, self._cell = Poller(station, self._children), CellServer(station)
         self.visitor = Visitor(station)
-        self.frequency = self._update_id = 0
+        self.frequency = self._update_id = self._version = 0
         self._emergency_due_s = math.inf  # When a new emergency may interrupt the random access slots.
         self.has_started = False
         self._announcement: CellAnnouncement | None = None  # It precedes the next cell frame.
         self._announced_s = 0.0
-        self._idle_end_s = self._forced_s = self._unscheduled_s = -math.inf
+        self._idle_end_s = self._long_window_s = self._unscheduled_s = self._period_updated_s = -math.inf
         self.cell_overhead_s = station.timing.get_airtime_s(CELL_HEADER_BYTES) + station.timing.latency_max_s
 
     def apply_plan(self, plan: RelayPlan, origin_s: float, now_s: float) -> None:
         """`origin_s` is the node's time at which the plan's first period started."""
+        is_running = self.has_started and now_s < self._cell.sent_s + _LINK_LIFETIME_S
+        kept_children = {visit.child for visit in plan.children}
+        if plan.version == self._version:  # The relay has only found another parent, or its uplink.
+            kept_children = {child.address for child in self._children}
+        self._children.apply_plan(plan, kept_children if is_running else set(), origin_s, now_s)
+        self.visitor.apply_plan(plan, is_running and plan.parent == self.visitor.parent, origin_s, now_s)
         self.frequency, self.has_started, self._announcement = plan.frequency, True, None
-        self._idle_end_s = self._cell.sent_s = now_s
-        self.visitor.apply_plan(plan, origin_s, now_s)
-        self._poller.apply_plan(plan, now_s - origin_s)
+        self._version, self._poller.child = plan.version, 0
+        self._idle_end_s = self._cell.sent_s = self._period_updated_s = now_s
         tree, own_address = self._station.router.tree, self._station.context.own_address
         for child in tree.list_children(own_address):
-            if not self._poller.has_child(child):
+            if not self._children.has_child(child):
                 tree.remove_relay(child)
         self._station.modem.change_frequency(plan.frequency, now_s)
 
     def is_linked(self, relay: int) -> bool:
         """Return whether `relay` is the parent or a child."""
-        return relay == self.visitor.parent or self._poller.has_child(relay)
+        return relay == self.visitor.parent or self._children.has_child(relay)
 
     def announce_change(self, announcement: CellAnnouncement, change_s: float) -> None:
         self._announcement, self._announced_s = announcement, change_s
@@ -76,12 +86,12 @@ class RelaySchedule:
         """Call this only while the modem is free."""
         visitor, poller = self.visitor, self._poller
         if visitor.is_visiting:
-            data = visitor.handle_timer(self.frequency, now_s)
+            data = visitor.handle_timer(self.frequency, self._compute_needed_period_s(), now_s)
             if not visitor.is_visiting:
                 self._station.modem.change_frequency(self.frequency, now_s)
             return data
         if poller.child:
-            return poller.handle_timer(visitor.origin_s, visitor.departure_s, now_s)
+            return poller.handle_timer(self.frequency, visitor.departure_s, now_s)
         if now_s >= visitor.departure_s:
             self._idle_end_s = now_s
             visitor.start_visit(now_s)
@@ -91,11 +101,25 @@ class RelaySchedule:
             return data
         return self._start_activity(now_s)
 
+    def _compute_needed_period_s(self) -> float:
+        """Return the longest period that a relay of this one's subtree needs."""
+        own_s = compute_needed_period_s(self._station.load.utilization, self._station.load.wait_s)
+        return max([own_s, *(child.needed_period_s for child in self._children.list_children())])
+
+    def _update_period(self, now_s: float) -> None:
+        station, elapsed_s, self._period_updated_s = self._station, now_s - self._period_updated_s, now_s
+        if not self.visitor.parent:
+            needed_s, root = self._compute_needed_period_s(), station.context.own_address
+            station.period_s = approach_period_s(station.period_s, needed_s, root, elapsed_s)
+
+    def _list_own_visits(self) -> list[Span]:
+        return [(self.visitor.due_s, self.visitor.duration_s)] * bool(self.visitor.parent)
+
     def _send_early_copy(self, now_s: float) -> bytes | None:
         visitor, entries = self.visitor, list_due_emergencies(self._station, now_s)
         for next_hop in dict.fromkeys(entry.next_hop for entry in entries):
             is_parent = next_hop == visitor.parent != 0
-            frequency = visitor.frequency if is_parent else self._poller.get_child_frequency(next_hop)
+            frequency = visitor.frequency if is_parent else self._children.get_frequency(next_hop)
             if frequency >= 0 and now_s + _EARLY_COPY_S < visitor.departure_s:
                 entries = [entry for entry in entries if entry.next_hop == next_hop]
                 return send_early_copy(self._station, entries, frequency, now_s)
@@ -103,37 +127,52 @@ class RelaySchedule:
 
     def _start_activity(self, now_s: float) -> bytes | None:
         station, cell, departure_s = self._station, self._cell, self.visitor.departure_s
-        due_s, child = self._poller.find_next_child(self.visitor.origin_s)
+        due_s, child = self._children.find_next_child()
+        self._update_period(now_s)
         cell.repeat_unconfirmed_proofs(now_s)
         cell.handle_unanswered_packets(now_s)
         entries = station.link.list_sendable_entries(now_s)
         cell_entries = [entry for entry in entries if not station.context.is_relay(entry.next_hop)]
-        starved_s, limit_s = _STARVED_PERIOD_COUNT * self.visitor.period_s, due_s
+        limit_s = due_s
         if due_s < now_s + _FORCED_WINDOW_S and (
-            now_s - cell.sent_s > starved_s
+            now_s - cell.sent_s > _STARVED_S
             or (
-                now_s - self._forced_s > self.visitor.period_s
-                and (cell.measure_wait_s(cell_entries, now_s) > starved_s or cell.has_emergency(cell_entries))
+                now_s - self._long_window_s > station.period_s
+                and (
+                    cell.measure_wait_s(cell_entries, now_s) > _STARVED_S or cell.has_emergency(cell_entries)
+                )
             )
         ):
-            self._forced_s, limit_s = now_s, now_s + _FORCED_WINDOW_S
-        limit_s = min(limit_s, departure_s, now_s + _AVAILABLE_PERIOD_COUNT_MAX * self.visitor.period_s)
+            limit_s = now_s + _FORCED_WINDOW_S
+        limit_s = min(limit_s, departure_s, now_s + _AVAILABLE_MAX_S)
+        if limit_s >= now_s + _FORCED_WINDOW_S:
+            self._long_window_s = now_s
         if limit_s - now_s >= self.cell_overhead_s + WINDOW_MIN_S:
             if data := self._send_unscheduled_frame(entries, limit_s, now_s):
                 return data
             data, has_beacon = cell.send_frame(
-                cell_entries, self.frequency, station.is_full(entries), starved_s, limit_s, now_s
+                cell_entries, self.frequency, station.is_full(entries), limit_s, now_s
             )
             if has_beacon:
-                self._poller.request_beacons()
+                self._children.request_beacons()
                 self.visitor.needs_beacon = True
             self._idle_end_s = cell.window_end_s
             return data
         if now_s >= due_s:
-            self._poller.start_exchange(child, now_s)
+            self._start_exchange(child, cell_entries, now_s)
         else:
             self._idle_end_s = min(due_s, departure_s)
         return None
+
+    def _start_exchange(self, address: int, cell_entries: list[QueueEntry], now_s: float) -> None:
+        station, child = self._station, self._children.get_record(address)
+        assert child is not None
+        is_throttled = (
+            measure_packet_wait_s(cell_entries, now_s) > _BEHIND_PERIOD_COUNT * station.period_s
+            or station.load.wait_s > _BEHIND_WAIT_S
+        )
+        interval_s = self._children.choose_interval_s(child, self._list_own_visits())
+        self._poller.start_exchange(child, interval_s, is_throttled, now_s)
 
     def _send_unscheduled_frame(
         self, entries: list[QueueEntry], limit_s: float, now_s: float
@@ -153,7 +192,7 @@ class RelaySchedule:
             for entry in entries
             if not entry.is_upward
             and station.context.is_relay(entry.next_hop)
-            and not self._poller.has_child(entry.next_hop)
+            and not self._children.has_child(entry.next_hop)
         ]
         if guests and not data:
             candidates = station.list_candidates([e for e in entries if e.next_hop == guests[0]], now_s)
@@ -179,23 +218,23 @@ class RelaySchedule:
             if header.relay == own_address:
                 self._cell.receive_slot(frame, header, margin_db, now_s)
         elif isinstance(header, ResponseHeader):
-            if header.parent == own_address and self._poller.has_child(frame.sender):
+            if header.parent == own_address and self._children.has_child(frame.sender):
                 self._poller.receive_response(frame, header, frame_bytes, now_s)
         elif isinstance(header, UnsolicitedHeader):
             if header.neighbor == own_address:
                 self._receive_unsolicited_frame(frame, header, now_s)
         elif frame.sender == self.visitor.parent:
             if isinstance(header, PollHeader) and header.child == own_address:
-                if visitor.receive_poll(frame, header, frame_bytes, now_s):
-                    self._poller.restart_periods(visitor.period_s, now_s - visitor.origin_s)
+                visitor.receive_poll(frame, header, frame_bytes, now_s)
             elif isinstance(header, CellHeader):
                 self.visitor.receive_cell_frame(header, now_s)
 
     def _receive_unsolicited_frame(self, frame: Frame, header: UnsolicitedHeader, now_s: float) -> None:
-        station, poller, visitor = self._station, self._poller, self.visitor
-        if header.is_upward and not self.is_linked(frame.sender) and frame.sender != poller.child:
-            poller.add_child(frame.sender, visitor.offset_s, now_s - visitor.origin_s)
+        station, children, sender = self._station, self._children, frame.sender
+        is_request = header.is_upward and not (frame.hops and children.has_child(sender))
+        if is_request and sender not in (self.visitor.parent, self._poller.child):
+            children.add_child(sender, self._list_own_visits(), now_s)
         if header.frequency < station.context.parameters.frequency_count:
-            poller.set_child_frequency(frame.sender, header.frequency)
-        if poller.has_child(frame.sender) if header.is_upward else frame.sender == visitor.parent:
+            children.set_frequency(sender, header.frequency)
+        if children.has_child(sender) if header.is_upward else sender == self.visitor.parent:
             station.accept_hops(frame, now_s)

@@ -68,15 +68,15 @@ class CellTable:
             cell.price = header.price
         return cell
 
-    def compute_cost(self, cell: KnownCell, now_s: float) -> float:
+    def compute_cost(self, cell: KnownCell, now_s: float, price_weight: float = 1.0) -> float:
         margin_db = cell.margin_db - _FADE_DB_PER_S * (now_s - cell.heard_s)
-        cost = cell.price + self._settings.compute_access_cost(max(margin_db, -10))
+        cost = price_weight * cell.price + self._settings.compute_access_cost(max(margin_db, -10))
         return cost + _MISS_COST * cell.get_miss_share(now_s) + _NO_UPLINK_COST * (not cell.has_uplink)
 
-    def select_cell(self, current: int, hysteresis: float, now_s: float) -> int:
+    def select_cell(self, current: int, hysteresis: float, now_s: float, price_weight: float = 1.0) -> int:
         """Return the cheapest of `current` and the relays heard lately, or 0 if there is none."""
         costs = (
-            (self.compute_cost(cell, now_s) - hysteresis * (relay == current), relay)
+            (self.compute_cost(cell, now_s, price_weight) - hysteresis * (relay == current), relay)
             for relay, cell in self.cells.items()
             if relay == current or now_s - cell.heard_s < _CANDIDATE_AGE_MAX_S
         )

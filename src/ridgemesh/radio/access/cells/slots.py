@@ -4,20 +4,28 @@ import math
 from typing import NamedTuple
 
 from ridgemesh.core.radio_packet import NEARBY_ADDRESS, PacketKind
+from ridgemesh.radio.access.cells.demand import DemandEstimator
 from ridgemesh.radio.access.cells.modem import TunedModem
 from ridgemesh.radio.access.cells.packets import Candidate, create_candidate, fill_frame, measure_bytes
 from ridgemesh.radio.access.cells.selection import KnownCell
-from ridgemesh.radio.access.cells.timing import GUARD_S, SLOT_HEADER_BYTES, OffsetFilter, SlotTiming
+from ridgemesh.radio.access.cells.timing import (
+    GUARD_S,
+    SLOT_HEADER_BYTES,
+    OffsetFilter,
+    SlotTiming,
+)
 from ridgemesh.radio.access.interface import RadioParts
 from ridgemesh.radio.link.feedback import INDICATION_COPY_COUNT, create_indication
 from ridgemesh.radio.link.queue import EntryState
 from ridgemesh.radio.wire.cell_headers import (
     CELL_SEQUENCE_MODULUS,
     REQUEST_BYTES_MAX,
+    SLOT_PAYLOAD_BYTES,
     SLOT_SEQUENCE_MODULUS,
     TIMESTAMP_MODULUS,
     TIMESTAMP_STEP_S,
     CellHeader,
+    Pace,
     SlotAccess,
     SlotHeader,
     create_slot_id,
@@ -26,14 +34,18 @@ from ridgemesh.radio.wire.frame import Frame
 
 _BLOCK_COUNT = 12
 _BACKOFF_SLOT_COUNT = 3.0
-_LEVEL_PER_FAILURE = 0.5  # Twice that after `_LATE_FAILURE_COUNT`. Each level doubles the backoff.
+# Each level doubles the backoff. A retry precedes new attempts, until so many have failed that the relay may
+# be decoding nothing, and so know no level.
+_LEVEL_PER_FAILURE = 0.4
+_FREE_FAILURE_COUNT = 5
 _OWN_LEVEL_MAX = 5.5
 _LATE_FAILURE_COUNT = 3
 _CONGESTED_LEVEL = 1.0
-_GRANT_TIMEOUT_S = 30.0
+_GRANT_TIMEOUT_S = 50.0  # Plus a period, and twice the wait that the cell advertises.
 _ACK_TIMEOUT_S = 60.0  # The next cell frame nearly always settles a packet sooner.
 _LATENESS_MAX_S = 0.03  # A host that wakes later leaves its slot unused.
 _EMERGENCY_BYTES_MAX = 70
+_STANDING_EXCESS_BYTES = 20
 _MISS_COUNT_MAX = 8
 _INQUIRY_AGE_MAX_S = 150
 _INDICATION_MASK = (1 << INDICATION_COPY_COUNT) - 1
@@ -91,7 +103,10 @@ class SlotClient:
         self._may_contend = False  # In the current window.
         self.failure_count = failure_count  # Of the frames since the last acknowledged one.
         self._skip_count: int | None = None  # The slots that remain of a backoff.
-        self._grant_timeout_s = -math.inf
+        self._requested_s = -math.inf  # When the relay acknowledged a request that it has yet to grant.
+        self._pace = Pace()
+        self._demand = DemandEstimator()
+        self._standing_bytes = 0  # Of the request at `_requested_s`, if that is a standing one.
         self._has_requested_emergency = False
         self._miss_mask = 0  # Bit i is set if the cell frame `window.sequence - 1 - i` was missed.
         self._received_s = self._missed_since_s = self._inquiry_since_s = math.inf
@@ -102,13 +117,17 @@ class SlotClient:
         return self.window.congestion_level >= _CONGESTED_LEVEL
 
     @property
+    def awaits_grant(self) -> bool:
+        return self._requested_s > -math.inf
+
+    @property
     def contention_due_s(self) -> float:
         """When `select_slot` has work, which a new packet brings forward."""
         if not self._may_contend:
             return math.inf
         due_s = -math.inf if self._inquiry_since_s < math.inf else self._link.due_s
         due_s = min(due_s, self._transceiver.update_due_s)
-        due_s = max(due_s, self._grant_timeout_s)
+        due_s = max(due_s, self._requested_s + _GRANT_TIMEOUT_S + self._pace.period_s + 2 * self._pace.wait_s)
         return due_s if self._has_requested_emergency else min(due_s, self._link.emergency_due_s)
 
     def receive_cell_frame(self, frame: Frame, header: CellHeader, frame_bytes: int, now_s: float) -> None:
@@ -124,6 +143,7 @@ class SlotClient:
             if handheld == own_address:
                 self.slot_s, self._grant_bytes = start_s, payload_bytes
             start_s += timing.compute_slot_s(payload_bytes)
+        self._pace = header.pace
         self.window = _Window(
             header.sequence,
             start_s,
@@ -140,6 +160,8 @@ class SlotClient:
                 self._inquiry_since_s = min(self._inquiry_since_s, self._missed_since_s)
         if self._inquiry_since_s < math.inf and not self._link.list_entries(EntryState.ACCEPTED):
             self._inquiry_since_s = math.inf
+        if self._standing_bytes and self._exceeds_standing_request(now_s):
+            self._requested_s, self._standing_bytes = -math.inf, 0
         self._may_contend = self._grant_bytes is None and not self._sent_frames
 
     def _count_misses(self, sequence: int, now_s: float) -> None:
@@ -159,7 +181,8 @@ class SlotClient:
             if sent.frame_id in frame.acks or (sent.header.request_bytes and self._grant_bytes):
                 self.failure_count = 0
                 if sent.header.request_bytes:
-                    self._grant_timeout_s = now_s + _GRANT_TIMEOUT_S
+                    self._requested_s = now_s
+                    self._standing_bytes = sent.header.request_bytes * sent.header.is_standing
                     self._has_requested_emergency = sent.header.is_emergency
                 if sent.header.inquiry_age_s and sent.frame_id in frame.acks:
                     self._inquiry_since_s = math.inf
@@ -201,9 +224,10 @@ class SlotClient:
 
     def _compute_backoff_count(self) -> float:
         """Return the slots over which attempts spread. A relay that decodes nothing has a low level."""
-        late_count = max(self.failure_count - _LATE_FAILURE_COUNT, 0)
-        own_level = min(_LEVEL_PER_FAILURE * (self.failure_count + late_count), _OWN_LEVEL_MAX)
-        return _BACKOFF_SLOT_COUNT * math.exp2(max(self.window.congestion_level, own_level))
+        own_level = min(self.failure_count - _FREE_FAILURE_COUNT, _OWN_LEVEL_MAX)
+        level = self.window.congestion_level
+        level -= _LEVEL_PER_FAILURE * min(self.failure_count, _LATE_FAILURE_COUNT)
+        return _BACKOFF_SLOT_COUNT * math.exp2(max(level, own_level, 0))
 
     def _list_candidates(self, now_s: float) -> list[Candidate]:
         """Every packet goes to the relay, which turns one for a teammate. Proofs precede messages."""
@@ -215,6 +239,23 @@ class SlotClient:
         return sorted(
             candidates, key=lambda item: (item.rank[0], item.entry.kind != PacketKind.PROOF, item.entry)
         )
+
+    def _exceeds_standing_request(self, now_s: float) -> bool:
+        """Return whether a packet waits for which the grant would be too small or too late."""
+        return self._link.due_s <= now_s and any(
+            item.size_bytes > self._standing_bytes + _STANDING_EXCESS_BYTES
+            or item.entry.kind != PacketKind.MESSAGE
+            for item in self._list_candidates(now_s)
+        )
+
+    def _compute_request_bytes(self, omitted: list[Candidate], is_granted: bool) -> int:
+        """Without `omitted`, a request is a standing one. A cell whose slots hold no packet is busy."""
+        limit_bytes = min(REQUEST_BYTES_MAX, self._timing.frame_bytes_max - SLOT_HEADER_BYTES)
+        if omitted:
+            size_bytes = measure_bytes(fill_frame(omitted, limit_bytes)[0])
+            return min(size_bytes + self._demand.compute_padding_bytes(self._pace.wait_s), limit_bytes)
+        is_busy = self.window.payload_bytes == SLOT_PAYLOAD_BYTES[0]
+        return self._demand.compute_standing_bytes(self._pace.wait_s) if is_granted and is_busy else 0
 
     def send_frame(self, now_s: float) -> bytes | None:
         """Send the packets that fit the slot at `slot_s`, and request a grant for the others."""
@@ -241,14 +282,19 @@ class SlotClient:
             return data
         if not (is_granted or selected or omitted or inquiry_age_s):
             return None
-        request_bytes_max = min(REQUEST_BYTES_MAX, self._timing.frame_bytes_max - SLOT_HEADER_BYTES)
+        self._demand.record_messages(
+            sum(item.entry.kind == PacketKind.MESSAGE and not item.entry.attempt_count for item in selected),
+            now_s,
+        )
+        request_bytes = self._compute_request_bytes(omitted, is_granted)
         header = SlotHeader(
             self.relay,
             self.window.sequence % SLOT_SEQUENCE_MODULUS,
             SlotAccess.GRANTED if is_granted else _classify_attempt(self.failure_count),
-            request_bytes=min(measure_bytes(fill_frame(omitted, request_bytes_max)[0]), request_bytes_max),
+            request_bytes=request_bytes,
             is_emergency=any(item.entry.is_emergency for item in omitted),
             inquiry_age_s=inquiry_age_s,
+            is_standing=bool(request_bytes and not omitted),
         )
         frame = Frame(self._context.own_address, [item.hop for item in selected], header=header)
         data, frame_id = self._transceiver.seal_frame(frame, now_s), create_slot_id(frame.sender, header)
@@ -256,8 +302,9 @@ class SlotClient:
         self._link.record_attempts(
             [item.entry for item in selected], frame_id, lambda _: now_s + _ACK_TIMEOUT_S, now_s
         )
-        if selected or omitted or inquiry_age_s:
+        if selected or request_bytes or inquiry_age_s:
             received_s = now_s + self._timing.get_airtime_s(len(data)) + self._timing.turnaround_s
             self._sent_frames.append(_SentFrame(frame_id, received_s, header))
-        self._grant_timeout_s, self._has_requested_emergency = -math.inf, False
+        self._requested_s, self._has_requested_emergency = -math.inf, False
+        self._standing_bytes = 0
         return data

@@ -1,5 +1,6 @@
 """What a relay's three activities share: its cell, its polls, and its visits."""
 
+import math
 from collections.abc import Sequence
 
 from ridgemesh.core.radio_packet import PacketKind
@@ -16,8 +17,8 @@ from ridgemesh.radio.wire.frame import UNKNOWN_SEQUENCE, Frame
 from ridgemesh.radio.wire.routing_items import Beacon, encode_beacon
 
 # Payload that waits for the parent, or at a root for the way down. With more, new messages get no grants.
-_RELAY_BACKLOG_BYTES_MAX = 900
-_ROOT_BACKLOG_BYTES_MAX = 1500
+_RELAY_BACKLOG_BYTES_MAX = 1100
+_ROOT_BACKLOG_BYTES_MAX = 1800
 _FULL_QUEUE_SHARE = 0.42  # In both directions. The link layer refuses upward packets at half.
 _BEACON_ITEM_BYTES = 2
 _RETENTION_S = 180.0  # By then, its sender repeats it.
@@ -36,6 +37,8 @@ class Station:
         self.timing = SlotTiming(parts.context.parameters)
         self.updates = UpdateOutbox(parts.context, parts.transceiver)
         self.load = CellLoad(parts.context.parameters)
+        self.period_s = 1.0  # A root sets it. Another relay takes it from each poll.
+        self.quota_bytes = math.inf  # Of the upward backlog, while the parent does not take all of it.
 
     def list_candidates(self, entries: list[QueueEntry], now_s: float) -> list[Candidate]:
         return sorted(create_candidate(self.context, self.link, entry, now_s) for entry in entries)
@@ -78,7 +81,9 @@ class Station:
             for entry in sendable_entries
             if entry.is_upward != is_root and not self.link.is_stalled(entry)
         )
-        return backlog_bytes > (_ROOT_BACKLOG_BYTES_MAX if is_root else _RELAY_BACKLOG_BYTES_MAX)
+        return backlog_bytes > (
+            _ROOT_BACKLOG_BYTES_MAX if is_root else min(_RELAY_BACKLOG_BYTES_MAX, self.quota_bytes)
+        )
 
     def seal_frame(
         self,

@@ -7,13 +7,14 @@ from ridgemesh.core.ports import RadioParameters
 from ridgemesh.radio.wire.cell_headers import Grant
 
 # With the tag, for one-byte relay addresses.
-CELL_HEADER_BYTES = 13
+CELL_HEADER_BYTES = 14
 POLL_HEADER_BYTES = 16
-RESPONSE_HEADER_BYTES = 11
+RESPONSE_HEADER_BYTES = 12
 SLOT_HEADER_BYTES = 8
 
 TRANSMIT_JITTER_S = 0.02  # The longest delay from a write to an idle modem until its frame starts.
 GUARD_S = 0.035  # After each slot, for that delay and for the error of the handheld's clock.
+STANDING_DELAY_S = 22.0  # From a standing request until the relay may grant it.
 
 _PROCESSING_S = 0.02
 _RESERVED_BYTES = 4  # For two-byte relay addresses, a request, and padding.

@@ -11,7 +11,7 @@ from ridgemesh.radio.transceiver import Transceiver
 from ridgemesh.radio.wire.frame import ITEM_PAYLOAD_BYTES_MAX, PACKET_OVERHEAD_BYTES_MAX, get_update_target
 
 _FRAME_BYTES_MAX = PACKET_OVERHEAD_BYTES_MAX + ITEM_PAYLOAD_BYTES_MAX
-_LIFETIME_S = 20.0  # Longer than a period. The protocol of updates repeats what gets lost.
+_LIFETIME_S = 28.0  # Longer than a period. The protocol of updates repeats what gets lost.
 
 
 class UpdateOutbox:

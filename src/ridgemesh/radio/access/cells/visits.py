@@ -4,15 +4,11 @@ import math
 
 from ridgemesh.radio.access.cells.load import Activity
 from ridgemesh.radio.access.cells.packets import fill_frame, measure_bytes
+from ridgemesh.radio.access.cells.periods import compute_deadline_s
 from ridgemesh.radio.access.cells.plan import RelayPlan
-from ridgemesh.radio.access.cells.polls import (
-    HISTORY_MASK,
-    LINK_TIMEOUT_S,
-    compute_joined_deadline_s,
-    split_entries,
-)
+from ridgemesh.radio.access.cells.polls import HISTORY_MASK, LINK_TIMEOUT_S, MEAN_GAIN, split_entries
 from ridgemesh.radio.access.cells.station import Station, measure_beacon_bytes
-from ridgemesh.radio.access.cells.timing import OffsetFilter
+from ridgemesh.radio.access.cells.timing import POLL_HEADER_BYTES, TRANSMIT_JITTER_S
 from ridgemesh.radio.wire.cell_headers import (
     POLL_SEQUENCE_MODULUS,
     CellHeader,
@@ -23,49 +19,48 @@ from ridgemesh.radio.wire.cell_headers import (
 from ridgemesh.radio.wire.frame import Frame
 
 _GUARD_S = 0.07
-# The mesh time of two neighbors differs by up to a second. A missed poll may mean that the parent has moved
-# its periods, as it does when it hears its own parent for the first time.
 _MISS_GUARD_S = 0.3
-_UNSYNCHRONIZED_GUARD_S = 1.5
-_BLOCK_COUNT = 4
+_UNSYNCHRONIZED_GUARD_S = 1.5  # The mesh time of two neighbors differs by up to a second.
+_LATE_GAIN = 0.2  # A poll that seems late may only have waited for a clear channel.
 _MISS_COUNT_MAX = 5
+_REJOIN_MISS_COUNT = 2  # A parent that then opens a window instead has probably lost the appointment.
+_QUOTA_GAIN, _QUOTA_BYTES_MIN = 1.2, 200  # Times the bytes that the last visit took.
+_STAY_EXCHANGE_COUNT = 3
 _UPDATE_BYTES = 60  # The time of a request for an update, with its preamble.
 _JOIN_TIMEOUT_S = 30.0
 _POLL_WAIT_MIN_S = 0.6  # A window that leaves less of the visit shows that no poll will follow.
 
 
 class Visitor:
-    """It keeps `origin_s`, the start of period 0, equal to the parent's. `miss_count` counts vain visits."""
+    """The next or current appointment is at `due_s`. `miss_count` counts the visits without a poll."""
 
     def __init__(self, station: Station) -> None:
         self._station = station
         self.is_visiting = self.needs_beacon = self._is_joining = False
         self._join_s = math.inf  # When a request to join is due.
-        self.origin_s = self._offset_s = self._deadline_s = self.period_s = self._started_s = 0.0
+        self.due_s = self._started_s = self._payload_s = 0.0
+        self.duration_s = station.timing.exchange_s  # The mean of its visits.
         self._end_s, self._polled_s = math.inf, -math.inf
-        self.parent = self.miss_count = self._period_index = self.frequency = 0
+        self.parent = self.miss_count = self.frequency = self._sent_bytes = 0
         self._sequence = self._history = 0  # Of the polls, as in `ResponseHeader`.
         self._has_sent_beacon = self._has_sent_update = False
         self._update_id = 0  # As for `UpdateOutbox.take_frame`.
         self._poll: PollHeader | None = None  # One that awaits its response.
-        self._filter = OffsetFilter(1, 1, 0)
 
-    def apply_plan(self, plan: RelayPlan, origin_s: float, now_s: float) -> None:
-        self._is_joining, self._join_s, self._polled_s = False, math.inf, -math.inf
-        self.parent, self.frequency, self.period_s = plan.parent, plan.parent_frequency, plan.period_s
-        self.origin_s, self.miss_count, self.is_visiting, self.needs_beacon = origin_s, 0, False, True
-        self._filter = self._create_filter()
-        _, self._offset_s, self._deadline_s = plan.appointment or (0, 0.0, 0.0)
-        self._period_index, self._poll = 0, None
-        self.skip_past_visits(now_s)
+    def apply_plan(self, plan: RelayPlan, is_kept: bool, origin_s: float, now_s: float) -> None:
+        """With `is_kept`, the appointment and the period continue."""
+        self._is_joining, self._join_s, self._poll, self.is_visiting = False, math.inf, None, False
+        self.parent, self.frequency = plan.parent, plan.parent_frequency
+        self.miss_count, self.needs_beacon, self._station.quota_bytes = 0, True, math.inf
+        if not is_kept:
+            self.due_s = origin_s + (plan.appointment.offset_s if plan.appointment else 0)
+            self._polled_s, self._station.period_s = -math.inf, plan.period_s
+        self._skip_past_visits(now_s)
 
-    def _create_filter(self) -> OffsetFilter:
-        return OffsetFilter(self.period_s, _BLOCK_COUNT, self._station.context.parameters.jitter_s)
-
-    def join_parent(self, parent: int, frequency: int, deadline_s: float, now_s: float) -> None:
-        """Ask `parent` for an appointment, and wait for its first poll. `deadline_s` is 0 without a plan."""
-        self.parent, self.frequency, self._deadline_s = parent, frequency, deadline_s
-        self._is_joining = self.needs_beacon = True
+    def join_parent(self, parent: int, frequency: int, now_s: float) -> None:
+        """Ask `parent` for an appointment, and wait for its first poll."""
+        self.parent, self.frequency = parent, frequency
+        self._is_joining, self.needs_beacon, self._polled_s = True, True, -math.inf
         self.start_visit(now_s)
         self._end_s = now_s + _JOIN_TIMEOUT_S
 
@@ -78,21 +73,12 @@ class Visitor:
         return self._polled_s > -math.inf
 
     @property
-    def offset_s(self) -> float | None:
-        """Of the relay's own appointment."""
-        return self._offset_s if self.parent else None
-
-    @property
     def timer_s(self) -> float:
         return -math.inf if self._poll else min(self._end_s, self._join_s)
 
-    def skip_past_visits(self, now_s: float) -> None:
-        period_index = math.ceil((now_s - self.origin_s - self._offset_s) / self.period_s)
-        self._period_index = max(self._period_index, period_index)
-
-    @property
-    def _due_s(self) -> float:
-        return self.origin_s + self._offset_s + self._period_index * self.period_s
+    def _skip_past_visits(self, now_s: float) -> None:
+        period_s = self._station.period_s
+        self.due_s += period_s * max(math.ceil((now_s - self.due_s) / period_s), 0)
 
     @property
     def departure_s(self) -> float:
@@ -100,36 +86,36 @@ class Visitor:
         if not self.parent:
             return math.inf
         guard_s = min(_GUARD_S + _MISS_GUARD_S * self.miss_count, _UNSYNCHRONIZED_GUARD_S)
-        guard_s = guard_s if self._filter.sample_count else _UNSYNCHRONIZED_GUARD_S
-        return self._due_s - guard_s - self._station.timing.retune_s
+        guard_s = guard_s if self.has_been_polled else _UNSYNCHRONIZED_GUARD_S
+        return self.due_s - guard_s - self._station.timing.retune_s
 
     def start_visit(self, now_s: float) -> None:
         self.is_visiting, self._started_s, self._poll = True, now_s, None
-        self._end_s = self._due_s + self._deadline_s
+        self._payload_s = self._sent_bytes = 0
+        self._end_s = self.due_s + compute_deadline_s(self._station.period_s, has_met=False)
         self._station.modem.change_frequency(self.frequency, now_s)
 
     def receive_cell_frame(self, header: CellHeader, now_s: float) -> None:
         timing = self._station.timing
         start_s = now_s + timing.compute_grants_s(header.grants)
         slot_s = timing.compute_slot_s(header.slot_payload_bytes)
+        if self.is_visiting and not self._is_joining and self.miss_count >= _REJOIN_MISS_COUNT:
+            self._is_joining, self.needs_beacon, self._end_s = True, True, now_s + _JOIN_TIMEOUT_S
         if self._is_joining and header.slot_count:
             self._join_s = start_s + slot_s * self._station.context.random.randrange(header.slot_count)
         elif self.is_visiting and start_s + header.slot_count * slot_s + _POLL_WAIT_MIN_S > self._end_s:
             self._end_s = now_s
 
-    def receive_poll(self, frame: Frame, header: PollHeader, frame_bytes: int, now_s: float) -> bool:
-        """Return whether the periods have started anew, with another length or origin."""
+    def receive_poll(self, frame: Frame, header: PollHeader, frame_bytes: int, now_s: float) -> None:
         if not self.is_visiting:
-            return False
-        station = self._station
-        due_s = station.timing.compute_write_time_s(frame_bytes, now_s) - header.lateness_s
-        if has_restarted := self._is_joining or header.period_s != self.period_s:
-            self.period_s, self._period_index, self.origin_s = header.period_s, 0, due_s - self._offset_s
-            self._filter = self._create_filter()
-            self._deadline_s = self._deadline_s or compute_joined_deadline_s(self.period_s)
-            self._is_joining, self._join_s = False, math.inf
-        due_s -= self._filter.add_sample(due_s - self._offset_s)
-        self.origin_s += math.remainder(due_s - self._due_s, self.period_s)
+            return
+        station, timing = self._station, self._station.timing
+        delay_s = (station.context.parameters.jitter_s + TRANSMIT_JITTER_S) / 2
+        error_s = timing.compute_write_time_s(frame_bytes, now_s) - delay_s - header.lateness_s - self.due_s
+        is_predicted = self.has_been_polled and not (self.miss_count or self._is_joining)
+        self.due_s += error_s * (_LATE_GAIN if is_predicted and error_s > 0 else 1)
+        self._is_joining, self._join_s, station.period_s = False, math.inf, header.period_s
+        self._payload_s += timing.get_airtime_s(frame_bytes) - timing.get_airtime_s(POLL_HEADER_BYTES)
         station.load.parent_price = header.price
         distance = (header.sequence - self._sequence) % POLL_SEQUENCE_MODULUS
         history = self._history << distance if now_s < self._polled_s + LINK_TIMEOUT_S else 0
@@ -141,12 +127,15 @@ class Visitor:
         station.link.settle_entries(taken, lost, self.parent, now_s)
         self._sequence, self._polled_s, self._poll = header.sequence, now_s, header
         self.miss_count = 0
-        return has_restarted
+        if not (header.needs_response or frame.hops or frame.beacon):
+            self._poll, self._end_s = None, now_s
 
-    def handle_timer(self, home_frequency: int, now_s: float) -> bytes | None:
+    def handle_timer(self, home_frequency: int, needed_period_s: float, now_s: float) -> bytes | None:
         """Send the response that is due, or end the visit."""
         if self._poll:
-            return self._send_update(self._poll, now_s) or self._send_response(self._poll, now_s)
+            return self._send_update(self._poll, now_s) or self._send_response(
+                self._poll, needed_period_s, now_s
+            )
         station = self._station
         if now_s >= self._join_s:
             self._join_s = math.inf
@@ -155,12 +144,14 @@ class Visitor:
             return data
         duration_s = now_s - self._started_s + station.timing.retune_s
         station.load.activity_s[Activity.VISIT] += duration_s
-        station.load.record_work(duration_s, now_s)
+        station.load.record_visit(duration_s, self._payload_s, station.period_s, now_s)
+        if self._polled_s > self._started_s:
+            self.duration_s += MEAN_GAIN * (min(duration_s, station.period_s) - self.duration_s)
         self.miss_count += _MISS_COUNT_MAX if self._is_joining else self._polled_s < self._started_s
         self.is_visiting = self._is_joining = False
         self._join_s = math.inf
-        self._period_index += 1
-        self.skip_past_visits(now_s - self._deadline_s)
+        self.due_s += station.period_s
+        self._skip_past_visits(now_s - compute_deadline_s(station.period_s, has_met=False))
         return None
 
     def _send_update(self, poll: PollHeader, now_s: float) -> bytes | None:
@@ -177,7 +168,7 @@ class Visitor:
         self._has_sent_update = True
         return data
 
-    def _send_response(self, poll: PollHeader, now_s: float) -> bytes:
+    def _send_response(self, poll: PollHeader, needed_period_s: float, now_s: float) -> bytes:
         station, self._poll = self._station, None
         beacon = station.router.create_beacon(now_s) if self.needs_beacon else None
         if measure_beacon_bytes(beacon) > poll.grant_bytes:
@@ -192,7 +183,7 @@ class Visitor:
         selected, omitted = fill_frame(candidates, limit_bytes)
         # After an update, the backlog asks for another poll, which the answer can precede.
         backlog_bytes = measure_bytes(omitted) + _UPDATE_BYTES * self._has_sent_update
-        header = ResponseHeader(self.parent, poll.sequence, self._history, backlog_bytes)
+        header = ResponseHeader(self.parent, poll.sequence, self._history, backlog_bytes, needed_period_s)
         data = station.seal_frame(header, selected, beacon, now_s)
         station.modem.send_frame(data, now_s)
         station.link.record_attempts(
@@ -202,9 +193,14 @@ class Visitor:
             now_s,
         )
         self._has_sent_beacon, self._has_sent_update = beacon is not None, False
-        is_continuing = poll.may_continue and (poll.has_backlog or backlog_bytes > 0)
-        self._end_s = self._due_s + self._deadline_s
-        if not is_continuing:  # After an emergency, it stays until the parent would have repeated its poll.
-            timeout_s = station.timing.get_airtime_s(poll.grant_bytes) + 2 * station.timing.exchange_s
-            self._end_s = min(self._end_s, now_s + timeout_s * bool(emergency_bytes))
+        timing = station.timing
+        self._sent_bytes += measure_bytes(selected)
+        self._payload_s += timing.get_airtime_s(measure_bytes(selected)) - timing.get_airtime_s(0)
+        station.quota_bytes = max(_QUOTA_GAIN * self._sent_bytes, _QUOTA_BYTES_MIN) if omitted else math.inf
+        self._end_s = self.due_s + compute_deadline_s(station.period_s, has_met=True)
+        if not (poll.may_continue and (poll.has_backlog or backlog_bytes)):
+            # For a confirmation, or after an emergency, it stays until the parent would have polled again.
+            is_staying = emergency_bytes or (selected and poll.confirms)
+            timeout_s = timing.get_airtime_s(poll.grant_bytes) + _STAY_EXCHANGE_COUNT * timing.exchange_s
+            self._end_s = min(self._end_s, now_s + timeout_s * bool(is_staying))
         return data

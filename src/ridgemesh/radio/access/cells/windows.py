@@ -1,15 +1,22 @@
 """A relay's cell: each cell frame has the downward packets, and opens a window of slots for the handhelds."""
 
 import math
+from collections.abc import Iterable
 from typing import NamedTuple
 
 from ridgemesh.core.radio_packet import NEARBY_ADDRESS
 from ridgemesh.radio.access.cells.load import Activity
 from ridgemesh.radio.access.cells.packets import Candidate, estimate_answer_bytes, measure_bytes
+from ridgemesh.radio.access.cells.requests import Request, RequestQueue
 from ridgemesh.radio.access.cells.station import Station, measure_beacon_bytes
-from ridgemesh.radio.access.cells.timing import CELL_HEADER_BYTES, SLOT_HEADER_BYTES, SlotTiming
+from ridgemesh.radio.access.cells.timing import (
+    CELL_HEADER_BYTES,
+    SLOT_HEADER_BYTES,
+    STANDING_DELAY_S,
+    SlotTiming,
+)
 from ridgemesh.radio.link.layer import needs_ack
-from ridgemesh.radio.link.queue import REPEATED_FLAG, EntryState, QueueEntry, compute_age_s, create_stamp
+from ridgemesh.radio.link.queue import REPEATED_FLAG, EntryState, QueueEntry, compute_age_s
 from ridgemesh.radio.tables import AddressTable
 from ridgemesh.radio.wire.cell_headers import (
     CELL_SEQUENCE_MODULUS,
@@ -23,9 +30,10 @@ from ridgemesh.radio.wire.cell_headers import (
     TIMESTAMP_STEP_S,
     CellHeader,
     Grant,
+    Pace,
     SlotHeader,
 )
-from ridgemesh.radio.wire.frame import ACK_BYTES, Frame, measure_feedback_bytes
+from ridgemesh.radio.wire.frame import Frame, measure_feedback_bytes
 from ridgemesh.radio.wire.proofs import list_recipients
 
 WINDOW_MIN_S = 1.1  # Of random access.
@@ -33,10 +41,9 @@ WINDOW_MIN_S = 1.1  # Of random access.
 _WINDOW_S = 3.1  # From the start of a cell frame. A shorter one costs more headers, and a longer one delay.
 _IDLE_WINDOW_S = 5.0
 _REMAINDER_MIN_S = WINDOW_MIN_S + 0.6  # A shorter rest of the available time joins the window.
-# Random access keeps this many small slots, up to a share of the available time.
-_RESERVED_SLOT_COUNT = 1.7
-_RESERVED_SLOT_COUNT_PER_LEVEL = 1.2
-_RESERVED_SHARE_MAX = 0.24
+_RESERVED_SHARE_MAX = 0.5  # Of the available time, for the random access slots that are due.
+_ACCESS_DEBT_MAX_S = 20.0  # Slots are due for the arrivals of at most this time.
+_LARGE_SLOT_MARGIN = 1.2  # Slots get smaller if those that are due would overrun the window by this factor.
 # Above these utilizations, a slot has room only for a location, and then only for a request.
 _MEDIUM_UTILIZATION = 0.35
 _HIGH_UTILIZATION = 0.8
@@ -44,24 +51,16 @@ _HIGH_LEVEL = 2.5
 # A decoded slot needs this much of the window, with the collisions and empty slots around it.
 _ACCESS_WORK_S = 0.6
 _ACCESS_PACKET_WORK_S = 0.35
-_REQUEST_COUNT = 24
-_GRANT_ATTEMPT_COUNT_MAX = 5
+_STARVED_S = 25.0  # One request of this age precedes the packets, or a long one might never fit.
+_WAIT_MAX_S = 100.0
 _WEAK_HANDHELD_COUNT = 24
 _WEAK_MARGIN_DB = 6.0
 _STRONG_MARGIN_DB = 9.0
+_BUSY_WEAK_MARGIN_DB = 4.0  # Above `_HIGH_UTILIZATION`.
 _STAMP_ERROR_S = 0.2
 _PROMPT_ATTEMPT_COUNT = 2  # After these, a teammate's packet also goes to the root.
 _ATTEMPT_COUNT_MAX = 6  # Of a message at a root, which then retains it.
 _TURNED_FLAG = REPEATED_FLAG  # The link layer uses it only for upward packets.
-
-
-class _Request(NamedTuple):
-    address: int
-    payload_bytes: int
-    is_emergency: bool
-    queued_stamp: int
-    ack: bytes  # Of the request's frame, if that had no packets. A prompt grant replaces it.
-    attempt_count: int = 0
 
 
 class _WeakHandheld(NamedTuple):
@@ -71,13 +70,24 @@ class _WeakHandheld(NamedTuple):
     owes_confirmation: bool = False
 
 
+def measure_packet_wait_s(entries: list[QueueEntry], now_s: float) -> float:
+    """Return how long the oldest of `entries` has waited for its first turn."""
+    return max((compute_age_s(e.queued_stamp, now_s) for e in entries if not e.attempt_count), default=0.0)
+
+
 class _FrameBudget:
     """Collects the packets and grants of a cell frame while the frame and their slots fit `available_s`."""
 
     def __init__(self, timing: SlotTiming, size_bytes: int, available_s: float) -> None:
-        self._timing, self._available_s = timing, available_s
+        self._timing, self.available_s = timing, available_s
         self.size_bytes, self.granted_s = size_bytes, 0.0
         self.grants: dict[int, int] = {}
+        self.requesters: set[int] = set()
+
+    def add_requests(self, requests: Iterable[Request]) -> None:
+        for address, payload_bytes, *_ in requests:
+            if address not in self.requesters and self.add_item(0, [address], payload_bytes):
+                self.requesters.add(address)
 
     def add_item(self, size_bytes: int, handhelds: list[int], grant_bytes: int) -> bool:
         """Add `size_bytes`, and `grant_bytes` to the one slot of each of `handhelds`, or return False."""
@@ -95,7 +105,7 @@ class _FrameBudget:
         if (
             size_bytes > self._timing.frame_bytes_max
             or len(self.grants | grants) > GRANT_COUNT_MAX
-            or self._timing.get_airtime_s(size_bytes) + granted_s > self._available_s
+            or self._timing.get_airtime_s(size_bytes) + granted_s > self.available_s
         ):
             return False
         self.size_bytes, self.granted_s = size_bytes, granted_s
@@ -109,18 +119,17 @@ class CellServer:
     def __init__(self, station: Station) -> None:
         arena = station.context.arena
         self._station = station
-        self._requests = AddressTable(arena, "cell_requests", _REQUEST_COUNT, f"H?H{ACK_BYTES}sB", _Request)
+        self._requests = RequestQueue(arena)
         self._weak_handhelds = AddressTable(
             arena, "cell_weak_handhelds", _WEAK_HANDHELD_COUNT, "?", _WeakHandheld
         )
         self._sequence = 0
         self.sent_s = self.grants_end_s = self.window_end_s = -math.inf
+        self._access_served_s = -math.inf  # Random access has had the slots for the arrivals until then.
 
     def measure_wait_s(self, entries: list[QueueEntry], now_s: float) -> float:
         """Return how long the oldest request, or the oldest of `entries`, has waited for its first turn."""
-        stamps = [entry.queued_stamp for entry in entries if not entry.attempt_count]
-        stamps += (request.queued_stamp for request in self._requests if not request.attempt_count)
-        return max((compute_age_s(stamp, now_s) for stamp in stamps), default=0.0)
+        return max(self._requests.measure_wait_s(now_s), measure_packet_wait_s(entries, now_s))
 
     def has_emergency(self, entries: list[QueueEntry]) -> bool:
         return any(entry.is_emergency for entry in entries) or any(r.is_emergency for r in self._requests)
@@ -154,66 +163,63 @@ class CellServer:
             )
 
     def send_frame(
-        self,
-        entries: list[QueueEntry],
-        frequency: int,
-        is_full: bool,
-        starved_s: float,
-        limit_s: float,
-        now_s: float,
+        self, entries: list[QueueEntry], frequency: int, is_full: bool, limit_s: float, now_s: float
     ) -> tuple[bytes, bool]:
-        """Send a cell frame whose window ends by `limit_s`. Return it, and whether it has a beacon.
-
-        Grants for emergencies, and for one request older than `starved_s`, precede the downward `entries`.
-        """
+        """Send a cell frame whose window ends by `limit_s`. Return it, and whether it has a beacon."""
         station, timing, feedback = self._station, self._station.timing, self._station.link.feedback
         beacon = station.transceiver.create_due_beacon(now_s)
-        requests = [request for request in self._requests if request.attempt_count < _GRANT_ATTEMPT_COUNT_MAX]
         acks, indications = feedback.list_acks(now_s), feedback.list_indications()
-        ack_count = len(acks) + sum(any(request.ack) for request in requests)
+        ack_count = len(acks) + sum(any(request.ack) for request in self._requests)
         size_bytes = CELL_HEADER_BYTES + measure_beacon_bytes(beacon)
         size_bytes += measure_feedback_bytes(ack_count, len(indications))
-        slot_count = (
-            _RESERVED_SLOT_COUNT + _RESERVED_SLOT_COUNT_PER_LEVEL * station.load.get_congestion_level(now_s)
-        )
+        self._access_served_s = max(self._access_served_s, now_s - _ACCESS_DEBT_MAX_S)
+        slot_rate_per_s = station.load.compute_slot_rate_per_s(now_s)
+        slot_count = slot_rate_per_s * (min(limit_s, now_s + _WINDOW_S) - self._access_served_s)
         reserved_s = min(
             slot_count * timing.compute_slot_s(SLOT_PAYLOAD_BYTES[0]), _RESERVED_SHARE_MAX * (limit_s - now_s)
         )
-        available_s = limit_s - now_s - timing.turnaround_s - reserved_s
-        budget = _FrameBudget(timing, size_bytes, available_s)
-        granted: set[int] = set()
-        for request in requests:
-            is_starved = not (request.attempt_count or is_full or granted)
-            is_starved = is_starved and compute_age_s(request.queued_stamp, now_s) > starved_s
-            if (request.is_emergency or is_starved) and budget.add_item(
-                0, [request.address], request.payload_bytes
-            ):
-                granted.add(request.address)
-        selected = [
-            item for item in station.list_candidates(entries, now_s) if self._add_packet(item, budget)
-        ]
-        for request in () if is_full else requests:
-            if request.address not in granted and budget.add_item(
-                0, [request.address], request.payload_bytes
-            ):
-                granted.add(request.address)
-        self._requests.clear()
-        for request in requests:
-            is_granted = request.address in granted
-            acks += [request.ack] * (any(request.ack) and not is_granted)
-            self._requests.put_record(
-                request._replace(ack=b"", attempt_count=request.attempt_count + is_granted)
-            )
+        budget = _FrameBudget(timing, size_bytes, limit_s - now_s - timing.turnaround_s)
+        candidates = station.list_candidates(entries, now_s)
+        selected = self._fill_budget(budget, candidates, is_full, reserved_s, now_s)
+        acks += self._requests.record_grants(budget.requesters, now_s)
+        omitted = [item.entry for item in candidates if item not in selected]
+        station.load.record_wait(min(self.measure_wait_s(omitted, now_s), _WAIT_MAX_S), now_s)
         payload_bytes = measure_bytes(selected) - (len(selected) == 1)
         size_bytes = CELL_HEADER_BYTES + measure_beacon_bytes(beacon) + payload_bytes
         size_bytes += measure_feedback_bytes(len(acks), len(indications)) + GRANT_BYTES * len(budget.grants)
         is_idle = not (selected or budget.grants or acks)
-        header = self._create_header(budget, frequency, size_bytes, is_idle, is_full, limit_s, now_s)
+        header = self._create_header(
+            budget, frequency, size_bytes, slot_count, is_idle, is_full, limit_s, now_s
+        )
         data = station.seal_frame(header, selected, beacon, now_s, acks, indications)
         station.modem.send_frame(data, now_s)
         station.transceiver.record_beacon(beacon, now_s)
         self._record_frame(header, selected, len(data), payload_bytes, now_s)
+        served_s = self._access_served_s + header.slot_count / slot_rate_per_s
+        self._access_served_s = min(served_s, self.window_end_s)
         return data, beacon is not None
+
+    def _fill_budget(
+        self,
+        budget: _FrameBudget,
+        candidates: list[Candidate],
+        is_full: bool,
+        reserved_s: float,
+        now_s: float,
+    ) -> list[Candidate]:
+        """Return the `candidates` that fit. They finish work, so they precede `reserved_s` and grants."""
+        requests = [r for r in self._requests.list_requests(now_s) if r.is_emergency or not is_full]
+        budget.add_requests(request for request in requests if request.is_emergency)
+        budget.add_requests(request for request in requests[:1] if request.measure_age_s(now_s) > _STARVED_S)
+        selected = [item for item in candidates if self._add_packet(item, budget)]
+        budget.add_requests(  # A longer slot costs less than a further one.
+            request
+            for request in requests
+            if request.address in budget.grants and request.measure_age_s(now_s) > -STANDING_DELAY_S / 2
+        )
+        budget.available_s -= reserved_s
+        budget.add_requests(request for request in requests if request.measure_age_s(now_s) >= 0)
+        return selected
 
     def _add_packet(self, candidate: Candidate, budget: _FrameBudget) -> bool:
         """A packet that needs a confirmation brings a grant, whose use confirms it."""
@@ -237,6 +243,7 @@ class CellServer:
         budget: _FrameBudget,
         frequency: int,
         size_bytes: int,
+        due_slot_count: float,
         is_idle: bool,
         is_full: bool,
         limit_s: float,
@@ -244,13 +251,18 @@ class CellServer:
     ) -> CellHeader:
         timing, load = self._station.timing, self._station.load
         start_s = now_s + timing.get_airtime_s(size_bytes) + timing.turnaround_s + budget.granted_s
-        end_s = max(now_s + (_IDLE_WINDOW_S if is_idle else _WINDOW_S), start_s + WINDOW_MIN_S)
-        end_s = limit_s if limit_s - end_s < _REMAINDER_MIN_S else end_s
         payload_bytes = SLOT_PAYLOAD_BYTES[-1]
         if is_full or load.utilization > _HIGH_UTILIZATION or load.get_congestion_level(now_s) > _HIGH_LEVEL:
             payload_bytes = SLOT_PAYLOAD_BYTES[0]
         elif load.utilization > _MEDIUM_UTILIZATION:
             payload_bytes = SLOT_PAYLOAD_BYTES[1]
+        access_s = max(due_slot_count * timing.compute_slot_s(payload_bytes), WINDOW_MIN_S)
+        end_s = max(now_s + (_IDLE_WINDOW_S if is_idle else _WINDOW_S), start_s + access_s)
+        end_s = limit_s if limit_s - end_s < _REMAINDER_MIN_S else end_s
+        while (index := SLOT_PAYLOAD_BYTES.index(payload_bytes)) and (
+            due_slot_count * timing.compute_slot_s(payload_bytes) > _LARGE_SLOT_MARGIN * (end_s - start_s)
+        ):
+            payload_bytes = SLOT_PAYLOAD_BYTES[index - 1]
         slot_count = math.floor((end_s - start_s) / timing.compute_slot_s(payload_bytes))
         self._sequence = (self._sequence + 1) % CELL_SEQUENCE_MODULUS
         return CellHeader(
@@ -261,6 +273,7 @@ class CellServer:
             slot_payload_bytes=payload_bytes,
             slot_count=min(max(slot_count, 0), SLOT_COUNT_MAX),
             grants=tuple(Grant(*item) for item in budget.grants.items()),
+            pace=Pace(self._station.period_s, load.wait_s),
         )
 
     def _record_frame(
@@ -272,11 +285,11 @@ class CellServer:
         grants_end_s = now_s + airtime_s + timing.turnaround_s + granted_s
         self.sent_s, self.grants_end_s, self.window_end_s = now_s, grants_end_s, grants_end_s + access_s
         link.feedback.record_frame()
-        granted_handhelds = {grant.handheld for grant in header.grants}
         for item in selected:
             if not (needs_ack(item.entry) or item.entry.attempt_count):
-                for handheld in set(list_recipients(item.hop.packet)) - granted_handhelds:
-                    link.feedback.add_indication(handheld)
+                for handheld in dict.fromkeys(list_recipients(item.hop.packet)):
+                    if not ((weak := self._weak_handhelds.get_record(handheld)) and weak.owes_confirmation):
+                        link.feedback.add_indication(handheld, keeps_acks=True)
         link.record_attempts(
             [self._mark_turned_entry(item.entry) for item in selected],
             (header.sequence % SLOT_SEQUENCE_MODULUS).to_bytes(),
@@ -313,21 +326,14 @@ class CellServer:
         is_accepted = station.accept_hops(frame, now_s)
         if is_accepted and (frame.hops or header.inquiry_age_s):
             link.feedback.add_ack(handheld, frame.frame_id, math.inf, now_s)
-        previous = self._requests.get_record(handheld)
-        if not (header.request_bytes and previous and not previous.attempt_count):
-            self._requests.remove_record(handheld)  # Only a request that still waits keeps its position.
-            previous = None
-        if header.request_bytes and (header.is_emergency or previous or not self._requests.is_full):
-            stamp = previous.queued_stamp if previous else create_stamp(now_s)
-            ack = b"" if frame.hops or header.inquiry_age_s else frame.frame_id
-            self._requests.put_record(
-                _Request(handheld, header.request_bytes, header.is_emergency, stamp, ack)
-            )
+        self._requests.receive_slot(frame, header, now_s)
 
     def _record_margin(self, handheld: int, header: SlotHeader, margin_db: float | None) -> None:
         """This also takes the confirmation that `handheld` owes."""
         was_weak = self._weak_handhelds.get_record(handheld) is not None
         self._weak_handhelds.remove_record(handheld)
         limit_db = _STRONG_MARGIN_DB if was_weak else _WEAK_MARGIN_DB
+        if self._station.load.utilization > _HIGH_UTILIZATION:
+            limit_db = _BUSY_WEAK_MARGIN_DB
         if header.inquiry_age_s or (margin_db is not None and margin_db < limit_db):
             self._weak_handhelds.put_record(_WeakHandheld(handheld))
