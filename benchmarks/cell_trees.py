@@ -110,8 +110,7 @@ def main(seeds, loads, repeat_count, is_whole, job_count, **options):
             p50_s, p90_s, p99_s = (times_s[len(times_s) * percent // 100] for percent in (50, 90, 99))
             click.echo(
                 f"{seed} {load}/h: {late_shares[load][-1]:.2%} of {len(times_s)} late, "
-                f"{p50_s:.0f}/{p90_s:.0f}/{p99_s:.0f} s, {goodput:.0f} proofs/h"
-                + f", {violation_count} VIOLATIONS" * bool(violation_count)
+                f"{p50_s:.0f}/{p90_s:.0f}/{p99_s:.0f} s, {goodput:.0f} proofs/h, {violation_count} violations"
             )
             has_violation |= bool(violation_count)
     for load, shares in late_shares.items():

@@ -27,7 +27,7 @@ from ridgemesh.messaging.model import (
 from ridgemesh.messaging.network import NetworkProfile
 
 FLOW_WINDOW = 3
-PACED_WINDOW_FACTOR = 2  # Where senders take turns, a round trip is long, and one turn has room for several.
+PACED_WINDOW_FACTOR = 3  # Where senders take turns, a round trip is long, and one turn has room for several.
 PROBE_TIMEOUT_COUNT = 2  # A flow moves to the probe window after this many consecutive timeouts.
 OVERFLOW_INTERVAL_S = 10.0  # Of each window. The proof of an overflow attempt allows the next at once.
 
@@ -225,9 +225,12 @@ class Flow:
         self.heard_at_s = max(self.heard_at_s, heard_at_s)
         self.active_at_s = max(self.active_at_s, heard_at_s)
 
+    def resize_window(self, is_paced: bool) -> None:
+        self.window_size = FLOW_WINDOW * (PACED_WINDOW_FACTOR if is_paced else 1)
+
     def record_proof(self, proof_time_s: float, is_paced: bool, now_s: float) -> None:
         """With `is_paced`, the network makes the senders take turns, so the flow need not pause."""
-        self.window_size = FLOW_WINDOW * (PACED_WINDOW_FACTOR if is_paced else 1)
+        self.resize_window(is_paced)
         self.proof_count += 1
         self.proof_time_min_s = min(self.proof_time_min_s, proof_time_s)
         if (

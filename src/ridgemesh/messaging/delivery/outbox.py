@@ -388,6 +388,7 @@ class Outbox:
         flow_key = entry.flow.recipient, entry.flow.priority
         if flow_key not in self._flows:
             self._flows[flow_key] = Flow(*flow_key)
+            self._flows[flow_key].resize_window(self._context.network.paces_senders)
             self._flows[flow_key].record_contact(self._find_heard_time_s(entry, now_s))
         entry.flow = self._flows[flow_key]
         entry.flow.add_entry(entry)
