@@ -19,7 +19,7 @@ _FRAGMENT_AGE_S = 30.0
 _INHERITED_AGE_SHARE, _INHERITED_AGE_MAX_S = 0.5, 20.0
 
 
-class Request(NamedTuple):
+class GrantRequest(NamedTuple):
     address: int
     payload_bytes: int
     is_emergency: bool
@@ -32,11 +32,11 @@ class Request(NamedTuple):
         return compute_age_s(self.queued_stamp, now_s + 2 * STANDING_DELAY_S) - 2 * STANDING_DELAY_S
 
 
-class RequestQueue(AddressTable[Request]):
+class RequestQueue(AddressTable[GrantRequest]):
     def __init__(self, arena: Arena) -> None:
-        super().__init__(arena, "cell_requests", _REQUEST_COUNT, f"H?H{ACK_BYTES}sB", Request)
+        super().__init__(arena, "cell_requests", _REQUEST_COUNT, f"H?H{ACK_BYTES}sB", GrantRequest)
 
-    def list_requests(self, now_s: float) -> list[Request]:
+    def list_requests(self, now_s: float) -> list[GrantRequest]:
         """Return those that may get a grant, the oldest first."""
         requests = (request for request in self if request.attempt_count < _GRANT_ATTEMPT_COUNT_MAX)
         return sorted(requests, key=lambda request: -request.measure_age_s(now_s))
@@ -70,4 +70,4 @@ class RequestQueue(AddressTable[Request]):
         if header.request_bytes:
             stamp = create_stamp(now_s + STANDING_DELAY_S if header.is_standing else now_s - age_s)
             ack = b"" if frame.hops or header.inquiry_age_s else frame.frame_id
-            self.put_record(Request(frame.sender, header.request_bytes, header.is_emergency, stamp, ack))
+            self.put_record(GrantRequest(frame.sender, header.request_bytes, header.is_emergency, stamp, ack))

@@ -7,7 +7,7 @@ from typing import NamedTuple
 from ridgemesh.core.radio_packet import NEARBY_ADDRESS
 from ridgemesh.radio.access.cells.load import Activity
 from ridgemesh.radio.access.cells.packets import Candidate, estimate_answer_bytes, measure_bytes
-from ridgemesh.radio.access.cells.requests import Request, RequestQueue
+from ridgemesh.radio.access.cells.requests import GrantRequest, RequestQueue
 from ridgemesh.radio.access.cells.station import Station, measure_beacon_bytes
 from ridgemesh.radio.access.cells.timing import (
     CELL_HEADER_BYTES,
@@ -84,7 +84,7 @@ class _FrameBudget:
         self.grants: dict[int, int] = {}
         self.requesters: set[int] = set()
 
-    def add_requests(self, requests: Iterable[Request]) -> None:
+    def add_requests(self, requests: Iterable[GrantRequest]) -> None:
         for address, payload_bytes, *_ in requests:
             if address not in self.requesters and self.add_item(0, [address], payload_bytes):
                 self.requesters.add(address)
