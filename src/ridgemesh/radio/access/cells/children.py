@@ -12,7 +12,7 @@ from ridgemesh.radio.wire.cell_headers import BACKLOG_BYTES_MAX
 _ABSENT_MISS_COUNT = 6  # After so many appointments without a response, a child must join again.
 
 
-class Child(NamedTuple):
+class ChildLink(NamedTuple):
     address: int
     due_s: float  # Its next or current appointment.
     interval_s: float  # Between its appointments, as the last poll stated it.
@@ -30,17 +30,19 @@ class Child(NamedTuple):
     update_id: int = 0  # As for `UpdateOutbox.take_frame`.
     frequency: int = -1  # Its home frequency, once it has stated that.
 
-    def skip_appointments(self, time_s: float) -> "Child":
+    def skip_appointments(self, time_s: float) -> "ChildLink":
         """Return the record with the first appointment from `time_s` on."""
         count = max(math.ceil((time_s - self.due_s) / self.interval_s), 0)
         return self._replace(due_s=self.due_s + count * self.interval_s)
 
 
-class ChildTable(AddressTable[Child]):
+class ChildTable(AddressTable[ChildLink]):
     """An absent child keeps its record, and so its sequence numbers, until another needs the room."""
 
     def __init__(self, station: Station) -> None:
-        super().__init__(station.context.arena, "cell_children", CHILD_COUNT_MAX, "dfeeeeHeHBBB?Bb", Child)
+        super().__init__(
+            station.context.arena, "cell_children", CHILD_COUNT_MAX, "dfeeeeHeHBBB?Bb", ChildLink
+        )
         self._station = station
 
     def apply_plan(self, plan: RelayPlan, kept_addresses: set[int], origin_s: float, now_s: float) -> None:
@@ -52,13 +54,15 @@ class ChildTable(AddressTable[Child]):
         for visit in plan.children:
             if visit.child not in kept:
                 due_s, duration_s = origin_s + visit.offset_s, self._station.timing.exchange_s
-                self.put_record(Child(visit.child, due_s, plan.period_s, duration_s).skip_appointments(now_s))
+                self.put_record(
+                    ChildLink(visit.child, due_s, plan.period_s, duration_s).skip_appointments(now_s)
+                )
 
     def has_child(self, address: int) -> bool:
         child = self.get_record(address)
         return child is not None and child.miss_count < _ABSENT_MISS_COUNT
 
-    def list_children(self, excluded_address: int = 0) -> list[Child]:
+    def list_children(self, excluded_address: int = 0) -> list[ChildLink]:
         return [c for c in self if c.address != excluded_address and c.miss_count < _ABSENT_MISS_COUNT]
 
     def _list_spans(self, address: int, own_visits: list[Span], origin_s: float) -> list[Span]:
@@ -75,13 +79,13 @@ class ChildTable(AddressTable[Child]):
                 return
             if self.is_full:
                 self.remove_record(absent_children[-1])
-            child = Child(address, 0, 0, self._station.timing.exchange_s)
+            child = ChildLink(address, 0, 0, self._station.timing.exchange_s)
         elif not child.miss_count:
             return
         due_s = now_s + find_free_start_s(self._list_spans(address, own_visits, now_s), period_s)
         self.put_record(child._replace(due_s=due_s, interval_s=period_s, miss_count=0, needs_beacon=True))
 
-    def choose_interval_s(self, child: Child, own_visits: list[Span]) -> float:
+    def choose_interval_s(self, child: ChildLink, own_visits: list[Span]) -> float:
         """Return the time from the current appointment of `child` to its next."""
         if child.miss_count:  # It may not have heard the last change.
             return child.interval_s

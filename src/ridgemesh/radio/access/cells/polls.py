@@ -2,7 +2,7 @@
 
 import math
 
-from ridgemesh.radio.access.cells.children import Child, ChildTable
+from ridgemesh.radio.access.cells.children import ChildLink, ChildTable
 from ridgemesh.radio.access.cells.load import Activity
 from ridgemesh.radio.access.cells.packets import fill_frame, measure_bytes
 from ridgemesh.radio.access.cells.periods import compute_deadline_s, compute_needed_period_s
@@ -80,7 +80,7 @@ class Poller:
     def _has_met(self) -> bool:
         return self._poll_count > self._failure_count
 
-    def start_exchange(self, child: Child, interval_s: float, is_throttled: bool, now_s: float) -> None:
+    def start_exchange(self, child: ChildLink, interval_s: float, is_throttled: bool, now_s: float) -> None:
         """The polls state `interval_s`. With `is_throttled`, they grant less than the child usually sends."""
         load = self._station.load
         self.child, self._started_s, self.timer_s, self._interval_s = child.address, now_s, now_s, interval_s
@@ -100,7 +100,7 @@ class Poller:
             self._finish_exchange(child, now_s)
         return data
 
-    def _handle_timeout(self, child: Child, now_s: float) -> Child:
+    def _handle_timeout(self, child: ChildLink, now_s: float) -> ChildLink:
         station = self._station
         station.load.activity_s[Activity.POLL_TIMEOUT] += now_s - self._poll_end_s
         self._failure_count += 1
@@ -119,7 +119,7 @@ class Poller:
         limit_bytes = round(child.limit_bytes * (_SHRINK_FACTOR if share > _SHRINK_TIMEOUT_SHARE else 1))
         return child._replace(timeout_share=share, limit_bytes=max(limit_bytes, _LIMIT_BYTES_MIN))
 
-    def _finish_exchange(self, child: Child, now_s: float) -> None:
+    def _finish_exchange(self, child: ChildLink, now_s: float) -> None:
         station, duration_s = self._station, min(now_s - self._started_s, child.interval_s)
         station.load.record_visit(duration_s, self._payload_s, station.period_s, now_s)
         if self._has_met:
@@ -132,7 +132,7 @@ class Poller:
         self._children.put_record(child.skip_appointments(now_s - child.interval_s))
         self.child, self.timer_s = 0, math.inf
 
-    def _send_poll(self, child: Child, frequency: int, departure_s: float, now_s: float) -> bytes | None:
+    def _send_poll(self, child: ChildLink, frequency: int, departure_s: float, now_s: float) -> bytes | None:
         station, timing = self._station, self._station.timing
         interval_s = self._interval_s if self._has_met else child.interval_s
         deadline_s = child.due_s + compute_deadline_s(interval_s, self._has_met)
@@ -196,7 +196,7 @@ class Poller:
         return data
 
     def _plan_poll(
-        self, child: Child, payload_bytes: int, is_full: bool, departure_s: float, now_s: float
+        self, child: ChildLink, payload_bytes: int, is_full: bool, departure_s: float, now_s: float
     ) -> int:
         """Decide what may follow a poll with `payload_bytes`, and return its grant."""
         timing = self._station.timing
@@ -228,7 +228,7 @@ class Poller:
         )
         return max(grant_bytes, BACKLOG_STEP_BYTES) if takes_packets else 0
 
-    def _estimate_demand_bytes(self, child: Child) -> int:
+    def _estimate_demand_bytes(self, child: ChildLink) -> int:
         if self._is_throttled:
             return max(round(_THROTTLED_GRANT_SHARE * child.mean_response_bytes), _GRANT_BYTES_MIN)
         if self._has_met:  # The child has just reported its backlog.
