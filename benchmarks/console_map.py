@@ -4,6 +4,7 @@ Usage: PYTHONPATH=tests python benchmarks/console_map.py [--members 600] [--hour
 
 The store has HOURS of track reports from every member. The node then saves RATE further messages a second, of
 which a third are texts. The map's cost is the node's CPU time with the map open, less that without it.
+With --search, every team of four has a segment of 30 vertices, and every member is a deployed person.
 """
 
 import asyncio
@@ -22,7 +23,7 @@ from large_store import TEXT, provision_coordinator
 from support.browser import LAPTOP, launch_chromium
 from support.processes import bind_socket, start_process, wait_until
 
-from ridgemesh.daemon.client import NodeClient
+from ridgemesh.daemon.search_client import SearchClient
 from ridgemesh.daemon.service import NodeService, serve_nodes
 from ridgemesh.messaging.model import EventKind, InboxMessage, Location, MessageEvent
 from ridgemesh.messaging.store.database import open_database
@@ -41,6 +42,14 @@ SCREENS = {
     "groups": "main textarea, main a",
     "incidents": "main input, main a",
     "sos": ".sos-button",
+}
+SEARCH_SCREENS = {
+    "search/segments": ".shape-row",
+    "search/people": ".cards > *",
+    "search/briefing": "main textarea",
+    "search/clues": ".cards",
+    "search/voice": "main form",
+    "search/forms": "main input",
 }
 HAS_ALL_TRACKS = "document.querySelector('canvas.tracks[aria-busy=false][data-pending-count=\"0\"]')"
 
@@ -107,6 +116,18 @@ def run_loaded_node(directory, rate_per_s):
     asyncio.run(serve_nodes([load_node(directory)]))
 
 
+def add_search(client, member_count):
+    from support.search import create_segment
+
+    random = Random(3)
+    for index in range(member_count - 1):
+        client.post_resource("/people", members=[f"rescuer-{index}"], name=f"P {index}", status="deployed")
+    for index in range(member_count // 4):
+        center = draw_location(random)
+        geometry = create_segment("", random, lat=center.lat, lon=center.lon).geometry.format_geojson()
+        client.post_resource("/shapes", name=f"S {index}", geometry=geometry, team=f"Team {index}")
+
+
 def measure_core_share(process, wait):
     def read_cpu_s():
         return int(Path(f"/proc/{process.pid}/schedstat").read_text().split()[0]) / 1e9
@@ -128,8 +149,7 @@ def open_screen(browser, url, name, *conditions):
     return page, durations_s
 
 
-def measure_node(process, client, has_tracks, screenshot_path):
-    wait_until(lambda: client.is_running() and not client.get_status()["daemon"]["is_checking_database"], 600)
+def measure_node(process, client, has_tracks, has_search, screenshot_path):
     url, idle_share = client.list_console_urls()[0], measure_core_share(process, time.sleep)
     map_conditions = [f"document.querySelector('{SCREENS['map']}')", *[HAS_ALL_TRACKS] * has_tracks]
     with launch_chromium() as browser:
@@ -142,7 +162,11 @@ def measure_node(process, client, has_tracks, screenshot_path):
         if screenshot_path:
             page.screenshot(path=screenshot_path)
         page.close()
-        for name, selector in SCREENS.items():
+        if has_search:
+            start_s = time.perf_counter()
+            client.measure_coverage()
+            click.echo(f"first coverage of all segments: {time.perf_counter() - start_s:.1f} s")
+        for name, selector in (SCREENS | SEARCH_SCREENS if has_search else SCREENS).items():
             conditions, samples = (
                 map_conditions if name == "map" else [f"document.querySelector('{selector}')"],
                 [],
@@ -161,9 +185,10 @@ def measure_node(process, client, has_tracks, screenshot_path):
 @click.option("--members", "member_count", default=600)
 @click.option("--hours", default=24)
 @click.option("--rate", "rate_per_s", default=2.5)
+@click.option("--search", "has_search", is_flag=True)
 @click.option("--screenshot", "screenshot_path", type=Path, help="Save the map as this PNG file.")
 @click.option("--node", "directory", type=Path, hidden=True)
-def main(member_count, hours, rate_per_s, screenshot_path, directory):
+def main(member_count, hours, rate_per_s, has_search, screenshot_path, directory):
     if directory:
         run_loaded_node(directory, rate_per_s)
         return
@@ -177,7 +202,13 @@ def main(member_count, hours, rate_per_s, screenshot_path, directory):
             [sys.executable, __file__, "--node", layout.directory, "--rate", rate_per_s],
             stderr=subprocess.DEVNULL,
         ) as process:
-            measure_node(process, NodeClient(layout.directory), hours > 0, screenshot_path)
+            client = SearchClient(layout.directory)
+            wait_until(
+                lambda: client.is_running() and not client.get_status()["daemon"]["is_checking_database"], 600
+            )
+            if has_search:
+                add_search(client, member_count)
+            measure_node(process, client, hours > 0, has_search, screenshot_path)
 
 
 if __name__ == "__main__":

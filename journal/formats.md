@@ -50,7 +50,7 @@ A node saves and proves a type that it does not know, and reads it after an upgr
 | --- | --- |
 | 1 | A versioned record, or a change of some of its fields. SOS, teams, assignments, markers, incidents, shapes, people's status, clues and the briefing are kinds of record, not types. |
 | 2 | A track report, with many fixes |
-| 3 | The request for a track's cumulative proof, or the list of its missing reports |
+| 3 | A handheld's request for the briefing and shapes that it lacks. It was reserved for a track's cumulative proof, which [needs no type](track-reports.md). |
 | 4, 5 | The request for part of a blob, by hash and offset; that part. Both are bulk. Records name a photo by its hash. |
 | 6 | A signed command for a relay, or its result |
 

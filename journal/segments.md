@@ -1,1 +1,43 @@
-# Segments
+# Segments, people, the briefing and photos
+
+A search manager needs to give a team its ground, see what was swept, and know who is still out. All of it is state that several coordinators change, and that a handheld needs a small part of.
+
+## State
+
+Shapes, people, clues, the briefing, photos and log lines are kinds of [versioned record](../docs/internals/records.md). They needed no table, no migration and no entry type of the incident log.
+The cost is that a list decodes every record of its kind. That is acceptable at 500 shapes and 600 people.
+
+## Sending an outline
+
+Simulated: 30 vertices to a team of six on an idle channel with 5% loss, seeds 3000 to 3004. The figures are the median seconds until the last member has the shape. The target was 120 s.
+
+| Code | 1 hop | 2 | 3 | 4 |
+| --- | --- | --- | --- | --- |
+| A grid of 0.00001 degree, in two fragments | 45 | 85 | 116 | 127 |
+| A grid of 0.00006 degree, in one packet (a record of 105 bytes) | 15 | 42 | 59 | 97 |
+| The same, with a hazard of 30 vertices at the same time | 45 | 79 | 122 | 176 |
+
+The coarser grid stays within the stated 5 m.
+
+| Option | Result |
+| --- | --- |
+| A message to each member | Chosen: the record's ordinary proof tells the coordinator who has the shape, and a member who joins the team later needs no other path. |
+| One broadcast to the team | Not built. It would save five of six copies when the team shares a relay, and is the next step for deep trees. |
+| Pushing teammates' positions | Rejected: six members would each receive five positions for every one that they send. A handheld asks for them. |
+
+The briefing is for everyone, so it is broadcast, in parts of at most 140 bytes. A handheld that missed one sends short hashes of the records that it has, and gets the others.
+
+## Coverage
+
+The swept share counts sample points of a segment that lie within half the sweep width of a track. The union of buffered lines would be exact, but a day of 600 tracks has 1.7 million fixes.
+Steps across a gap or faster than 3 m/s do not count, so a drive or a lost fix sweeps nothing. No probability of detection is derived: it needs a measured sweep width for the terrain, which the program does not have.
+
+## Import
+
+The `variants` tool wrote 88 variants of the three sample files, and none was silently misread, except that a joiner inside an emoji becomes a space. The rejected ones are invalid JSON or coordinates, and an empty file, whose message now says so.
+The samples were written for the tests, with the elements that CalTopo and Google Earth use. Neither program was run.
+
+## Who is overdue
+
+Before, any handheld that had been heard became overdue after its owner went home. Now the people who are out decide their team's state.
+A district that signs nobody in keeps the earlier rule, except for members who declined the call-out. A radio that is heard two hours after its person left may have another user, and counts again.

@@ -103,7 +103,7 @@ def test_equal_and_missing_names_become_distinct_and_a_crossed_outline_keeps_bot
 @pytest.mark.parametrize(
     ("data", "expected_error"),
     [
-        (b"", "not valid GeoJSON, GPX, KML or KMZ"),
+        (b"", "not valid GeoJSON, GPX, KML or KMZ: it is empty"),
         (KML[:400], "line"),
         (b"<html/>", "<html>"),
         (b"[" * 100_000, "not valid"),

@@ -98,6 +98,8 @@ def _select_kind(feature: _Feature, name: str, geometry: Geometry) -> ShapeKind:
 
 
 def _generate_features(data: bytes) -> Iterator[_Feature]:
+    if not data.strip():
+        raise ValueError("it is empty")
     if data.startswith(b"PK"):
         with ZipFile(BytesIO(data)) as archive:
             names = [name for name in archive.namelist() if name.lower().endswith(".kml")]
