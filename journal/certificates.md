@@ -19,3 +19,7 @@ About 250 call sites read a `Roster`, and the timing of the two distributors (ad
 1. `roster.bin` stays as the signed list of the founding members, and never changes again. `CertifiedRoster` answers the same queries from it, the certificates and the statement.
 2. A statement's number takes the place of the roster's number in the existing advertisements. `StatementUpdater` overrides what an update is, and inherits keys, grants, previews and alerts.
 3. All of it is behind `RIDGEMESH_CERTIFICATES=1`, in subclasses. When the switch goes, each subclass absorbs its base class, and the overridden code is deleted. Nothing new is thrown away but the switch.
+
+## What fails with the switch on
+
+See below.

@@ -9,6 +9,7 @@ from contextlib import suppress
 from functools import partial
 from random import Random
 
+from fuzz.certificate_targets import CertificateMessageTarget, SignedRecordTarget
 from fuzz.district import LONG_TEXT, DistrictTarget, find_index, select_item
 from fuzz.modem_target import ModemTarget
 from support.federation import FederatedBackbone
@@ -247,4 +248,6 @@ TARGETS = {
     "lxmf": LxmfTarget,
     "modem": ModemTarget,
     "text": TextTarget,
+    "signed_record": SignedRecordTarget,
+    "certificate_message": CertificateMessageTarget,
 }

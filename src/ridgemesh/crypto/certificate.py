@@ -1,4 +1,4 @@
-"""A member's certificate, which the authority or a delegate signs. journal/certificates.md has it.
+"""A member's certificate, which the authority or a delegate signs. docs/internals/certificates.md has it.
 
 A certificate is self-contained: that of a delegate's guest includes the delegation.
 """

@@ -13,7 +13,7 @@ _RECENT_EPOCH_COUNT = 3
 
 
 def are_certificates_enabled() -> bool:
-    """Return whether `RIDGEMESH_CERTIFICATES=1` replaces the serial roster by journal/certificates.md.
+    """Return whether `RIDGEMESH_CERTIFICATES=1` replaces the serial roster by docs/internals/certificates.md.
 
     An addition then needs no update of any radio, and a revocation waits for no addition. It is off until the
     cases that journal/certificates.md lists work too. Set it for the authority and all nodes, or for none.

@@ -29,12 +29,14 @@ class RecordingControl(SettingsControl):
 class ControlledHost:
     """Gives the node `name` a configuration file. With another bit rate, its radio hears nothing."""
 
-    def __init__(self, directory, name):
+    def __init__(self, directory, name, certified_names=()):
         self.path, self.name, self.boot_count = directory / "config.toml", name, 0
         config = parse_shared_config(SETTINGS.format("kiss+tcp://127.0.0.1:1"), Role[name[:-1].upper()])
         self.path.write_text(format_config(config))
         self.district = None
-        self.district = CertifiedDistrict(node_factory=self.create_node)
+        self.district = CertifiedDistrict(certified_names, node_factory=self.create_node)
+        for certified_name in certified_names:
+            self.district.start_member(certified_name)
         self.restart_node()
         self.poll_control()
 
@@ -85,6 +87,11 @@ def test_node_restarts_once(tmp_path, name):
     host.district.simulation.advance_time(120)
     assert host.boot_count == 2
     host.district.simulation.assert_promises_kept()
+
+
+def test_relay_obeys_a_coordinator_that_it_did_not_know(tmp_path):
+    host = ControlledHost(tmp_path, "relay1", ["coordinator0"])
+    assert (host.run_command("")["state"], host.boot_count) == ("done", 2)
 
 
 @pytest.mark.slow

@@ -51,7 +51,7 @@ class CertifiedGatewayNode(CertifiedRouterNode, GatewayNode):
 
     def _receive_packet(self, packet: Packet, now_s: float) -> bool:
         roster = self.updater.roster
-        if packet.kind is PacketKind.CERTIFICATE:
+        if packet.kind is PacketKind.CERTIFICATE and packet.source != UPLINK_ADDRESS:
             if packet.destination == UPLINK_ADDRESS and roster.get_role(packet.source) is Role.HANDHELD:
                 with suppress(MalformedPacketError, StorageError):
                     self._receive_payload(packet.source, parse_certificate_payload(packet.payload), now_s)
@@ -72,6 +72,8 @@ class CertifiedGatewayNode(CertifiedRouterNode, GatewayNode):
         if target == self._short_address and (reply := self._executor.receive_command(request, now_s)):
             self._forward_report(target, reply, now_s)
         elif self._roster.get_role(target) in ROUTER_ROLES and len(self.radio.list_route(target)) > 1:
+            if data := self.updater.roster.certificates.read_data(coordinator):  # The relay may lack it.
+                self._send_payload(target, Presentation(data), False, now_s)
             self.radio.send_packet(Packet(PacketKind.HEALTH, UPLINK_ADDRESS, target, request), now_s)
 
     def _forward_report(self, reporter: int, payload: bytes, now_s: float) -> None:
@@ -149,11 +151,11 @@ class CertifiedGatewayNode(CertifiedRouterNode, GatewayNode):
             self._verdict_mask |= bit if cost_s else 0
 
     def _send_payload(
-        self, handheld: int, payload: CertificatePayload, is_emergency: bool, now_s: float
+        self, destination: int, payload: CertificatePayload, is_emergency: bool, now_s: float
     ) -> float:
         """Return the airtime of the packet divided by the duty cycle, or 0 if the radio has refused it."""
         data, parameters = encode_certificate_payload(payload), self.context.radio_parameters
-        packet = Packet(PacketKind.CERTIFICATE, UPLINK_ADDRESS, handheld, data, is_emergency)
+        packet = Packet(PacketKind.CERTIFICATE, UPLINK_ADDRESS, destination, data, is_emergency)
         if not self.radio.send_packet(packet, now_s):
             return 0.0
         parts = fragment_packet(packet, compute_payload_bytes_max(parameters))

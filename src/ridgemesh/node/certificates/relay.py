@@ -1,5 +1,10 @@
-"""A relay that follows the statement. It needs a certificate only to grant its holder a new key."""
+"""A relay that follows the statement. It needs a certificate only to grant a key or to obey a command."""
 
+from contextlib import suppress
+
+from ridgemesh.core.errors import MalformedPacketError, StorageError
+from ridgemesh.core.radio_packet import Packet, PacketKind
+from ridgemesh.node.certificates.packets import Presentation, parse_certificate_payload
 from ridgemesh.node.certificates.radio_distributor import StatementDistributor
 from ridgemesh.node.certificates.updater import StatementUpdater
 from ridgemesh.node.context import NodeContext
@@ -26,6 +31,15 @@ class CertifiedRouterNode(RouterNode):
     def _handle_router_timer(self, now_s: float) -> None:
         self._executor.handle_timer(now_s)
         super()._handle_router_timer(now_s)
+
+    def _receive_packet(self, packet: Packet, now_s: float) -> bool:
+        """A gateway sends the certificate of a coordinator ahead of its command."""
+        if packet.kind is not PacketKind.CERTIFICATE:
+            return super()._receive_packet(packet, now_s)
+        with suppress(MalformedPacketError, StorageError):
+            if isinstance(payload := parse_certificate_payload(packet.payload), Presentation):
+                self.updater.store_certificate(payload.certificate, now_s)
+        return True
 
     def _answer_probe(self, probe: bytes, now_s: float) -> None:
         if not probe.startswith(MARKER):

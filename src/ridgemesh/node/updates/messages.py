@@ -35,7 +35,7 @@ class UpdateType(IntEnum):
     EARLY_KEY_GRANT = 10
     REVOCATION_PAGE_REQUEST = 11
     REVOCATION_PAGE = 12
-    # Between neighbors, before a key grant. journal/certificates.md has these and the next three.
+    # Between neighbors, before a key grant.
     CERTIFICATE_DEMAND = 13
     CERTIFICATE_OFFER = 14
     CERTIFICATE_REQUEST = 15
