@@ -9,7 +9,7 @@ from ridgemesh.core.payloads import COMMAND_ADDRESS
 from ridgemesh.core.radio_packet import Packet, PacketKind
 from ridgemesh.core.sizes import SIGNATURE_BYTES
 from ridgemesh.crypto.identity import verify_signature
-from ridgemesh.crypto.proof import get_signed_bytes
+from ridgemesh.crypto.proof import SINGLE_COPY_DOMAIN, get_signed_bytes
 from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES, Role, Roster
 
 BUNDLE_KEY_BYTES = 8
@@ -89,4 +89,6 @@ def is_bundle_valid(bundle: Bundle, roster: Roster) -> bool:
     if not bundle.is_proof:
         return True
     message_id, signature = bundle.split_proof()
-    return verify_signature(signer.public_key, signature, get_signed_bytes(message_id))
+    statements = [get_signed_bytes(message_id)]
+    statements += [SINGLE_COPY_DOMAIN + message_id] * (signer.role is Role.COORDINATOR)
+    return any(verify_signature(signer.public_key, signature, statement) for statement in statements)

@@ -7,7 +7,7 @@ import math
 from collections import Counter, OrderedDict
 from collections.abc import Callable, Collection
 from contextlib import suppress
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from typing import Any
 
 from ridgemesh.core.bounded import insert_bounded
@@ -31,7 +31,8 @@ _RETRY_INTERVAL_MAX_S = 1800.0
 class _Transfer:
     bundle_key: bytes = b""
     due_s: float = -math.inf
-    attempt_count: int = 0
+    round_count: int = 0
+    tried_holders: set[int] = field(default_factory=set)  # In this round.
     awaited_holder: int = 0
     custody: Custody | None = None
 
@@ -120,16 +121,19 @@ class CoordinatorCustody:
         self, message: PendingMessage, holders: list[int], awaited: Counter[int], now_s: float
     ) -> None:
         _, transfer = self._transfers[message.id_prefix]
-        round_count, index = divmod(transfer.attempt_count, len(holders))
-        holder, is_emergency = holders[index], message.message_class is MessageClass.EMERGENCY
+        untried = [holder for holder in holders if holder not in transfer.tried_holders]
+        holder, is_emergency = (untried or holders)[0], message.message_class is MessageClass.EMERGENCY
         if now_s < transfer.due_s or (awaited[holder] >= _HOLDER_WINDOW and not is_emergency):
             return
         bundle = self._endpoint.create_bundle(message.id_prefix, now_s)
         if bundle and self._send_packet(bundle.create_packet(self._address, holder), now_s):
+            transfer.round_count += not untried
+            transfer.tried_holders = transfer.tried_holders | {holder} if untried else {holder}
             interval_s = _EMERGENCY_RETRY_INTERVAL_S if is_emergency else _RETRY_INTERVAL_S
-            transfer.due_s = now_s + min(interval_s * 2 ** min(round_count, 8), _RETRY_INTERVAL_MAX_S)
+            transfer.due_s = now_s + min(
+                interval_s * 2 ** min(transfer.round_count, 8), _RETRY_INTERVAL_MAX_S
+            )
             transfer.bundle_key, transfer.awaited_holder = bundle.key, holder
-            transfer.attempt_count += 1
             awaited[holder] += 1
 
     def _receive_bundle(self, bundle: Bundle, sender: int, now_s: float) -> None:
@@ -170,5 +174,5 @@ class CoordinatorCustody:
         }
         for destination, transfer in self._transfers.values():
             if destination in members and transfer.due_s > now_s + _RETRY_INTERVAL_S:
-                transfer.due_s, transfer.attempt_count = now_s, 0
+                transfer.due_s, transfer.round_count = now_s, 0
         self.timer_s = now_s

@@ -31,7 +31,9 @@ _EMERGENCY_PROBE_INTERVAL_S, _BUNDLE_PROBE_INTERVAL_S, _IDLE_PROBE_INTERVAL_S = 
 _FIRST_IDLE_PROBE_S = 30.0
 # By the hop count of the handheld that offers. The better route answers first, and silences the others.
 _OFFER_DELAY_RANGES_S = (0.3, 4.0), (3.0, 7.0), (4.0, 12.0), (4.0, 12.0)
-_TARGETED_OFFER_DELAY_RANGE_S = 0.0, 1.0
+_SMALL_CROWD_COUNT = 8  # In a larger one, a source soon hears enough carriers without their offers.
+_RELAYED_OFFER_COUNT = 4  # Of the handhelds that have only an upstream, about this many answer a probe.
+_URGENT_PROBE_COUNT = 2  # The first for an emergency.
 _UPSTREAM_COUNT = 2  # It registers with this many, so that a modified one cannot hide it.
 _NEW_REPORT_DELAY_S, _RENEWAL_DELAY_S = 3.0, 90.0
 _DEPENDENT_COUNT_MAX = 128
@@ -49,7 +51,7 @@ class Demand(NamedTuple):
     has_bundles: bool = False  # For the network.
     has_emergency: bool = False
     needs_carriers: bool = False
-    newcomer: int = 0  # A handheld that could take one more copy.
+    needs_upstreams: bool = False  # The present ones have taken a message twice, and brought no proof.
 
 
 class Discovery:
@@ -63,7 +65,8 @@ class Discovery:
         now_s: float,
     ) -> None:
         self.is_connected = False
-        self.isolation_start_s = now_s + _BOOT_DELAY_S  # Infinite while a relay is in range.
+        self._boot_end_s = now_s + _BOOT_DELAY_S
+        self.isolation_start_s = self._boot_end_s  # Infinite while a relay is in range.
         self.timer_s = math.inf
         self._address = address
         self._radio = radio
@@ -75,9 +78,7 @@ class Discovery:
         self._unreported: set[int] = set()
         self._report_due_s = math.inf
         self._probed_s, self._probe_count, self._probe_jitter = -math.inf, 0, 0.0
-        self._probe_request_s = math.inf
-        self._is_probe_urgent = False
-        self._probed_newcomers: OrderedDict[int, float] = OrderedDict()
+        self._targeted_probe_s = -math.inf  # The earliest time for the next.
 
     def update_state(self, now_s: float) -> bool:
         """Read the radio's state, and return whether it has changed."""
@@ -86,9 +87,12 @@ class Discovery:
         if self.is_connected or not self._radio.is_isolated(now_s):
             self.isolation_start_s = math.inf
         else:
-            self.isolation_start_s = min(self.isolation_start_s, now_s + _ISOLATION_DELAY_S)
+            self.isolation_start_s = min(
+                self.isolation_start_s, max(now_s + _ISOLATION_DELAY_S, self._boot_end_s)
+            )
         upstreams = [] if self.is_connected else self._links.list_upstreams(now_s)
         hop_count = 0 if self.is_connected else upstreams[0].hop_count + 1 if upstreams else NO_ROUTE
+        self._radio.follow_channel(upstreams[0].channel if upstreams else None)
         if hop_count != self._links.hop_count:
             self._links.hop_count, self._probe_count = hop_count, 0
             if hop_count < HANDHELD_HOP_COUNT_MAX:
@@ -132,40 +136,40 @@ class Discovery:
                 insert_bounded(self._dependents, source, _Dependent(0, NO_ROUTE, now_s), _DEPENDENT_COUNT_MAX)
                 self._schedule_report([source], _NEW_REPORT_DELAY_S, now_s)
 
-    def request_probe(self, now_s: float, is_urgent: bool = False) -> None:
-        """Probe soon: a handheld with a route has been overheard, or the present upstream brings no proof."""
-        self._probe_request_s = min(self._probe_request_s, now_s + self._random.uniform(1, 6))
-        self._is_probe_urgent |= is_urgent
-
-    def answer_probe(self, prober: int, probe: PeerPacket, has_bundles: bool, now_s: float) -> None:
-        """`has_bundles` tells whether this handheld holds any for `prober`."""
+    def observe_packet(self, sender: int, packet: PeerPacket, now_s: float) -> None:
+        """Ask an overheard handheld for an offer if its route is shorter."""
         links = self._links
-        neighbor = links.get_neighbor(prober, now_s)
-        if neighbor and neighbor.hop_count < probe.hop_count and links.hop_count:
-            links.remove_neighbor(prober)  # It has lost the route that it offered.
-            self.update_state(now_s)
-        is_recent = neighbor is not None and now_s < neighbor.heard_s + REGISTRATION_INTERVAL_S
-        is_carrier_needed = probe.flags & PeerFlag.HAS_BUNDLES and (
-            probe.flags & PeerFlag.IS_URGENT or not is_recent
-        )
-        if probe.target or has_bundles or is_carrier_needed or links.hop_count < HANDHELD_HOP_COUNT_MAX:
-            delays_s = (
-                _TARGETED_OFFER_DELAY_RANGE_S if probe.target else _OFFER_DELAY_RANGES_S[links.hop_count]
-            )
-            links.schedule_offer(prober, probe, PeerFlag.HAS_BUNDLES * has_bundles, delays_s, now_s)
+        is_isolated = now_s >= self.isolation_start_s or links.hop_count != NO_ROUTE
+        if is_isolated and packet.hop_count + 1 < links.hop_count and now_s >= self._targeted_probe_s:
+            self._targeted_probe_s = now_s + self._probe_spacing_s * links.count_crowd(
+                now_s
+            ) * self._random.uniform(0.5, 1.5)
+            links.schedule_probe(sender, packet.channel, now_s)
 
-    def send_registration(self, neighbor: PeerNeighbor, now_s: float) -> None:
-        reaches = self._take_unreported(now_s) if neighbor.hop_count < self._links.hop_count else []
-        packet = PeerPacket(PeerType.REGISTER, neighbor.address, 0, encode_reaches(reaches))
-        self._links.send_request(neighbor, packet, b"", False, now_s)
+    def answer_probe(self, prober: int, probe: PeerPacket, now_s: float) -> None:
+        """A request with an outdated echo counts as a probe for this handheld alone."""
+        links, is_urgent = self._links, bool(probe.flags & PeerFlag.IS_URGENT)
+        self.update_state(now_s)
+        neighbor, crowd_count = links.get_neighbor(prober, now_s), links.count_crowd(now_s)
+        is_known = neighbor is not None and now_s < neighbor.verified_s + REGISTRATION_INTERVAL_S
+        is_carrier = probe.flags & PeerFlag.NEEDS_CARRIERS and (is_urgent or not is_known)
+        is_upstream = links.hop_count == 0 or (
+            links.hop_count < min(HANDHELD_HOP_COUNT_MAX, probe.hop_count + 1)
+            and self._random.random() * crowd_count < _RELAYED_OFFER_COUNT
+        )
+        if probe.target:
+            links.schedule_offer(prober, probe, 0, False, now_s)
+        elif is_upstream or (is_carrier and crowd_count <= _SMALL_CROWD_COUNT):
+            delay_s = self._random.uniform(*_OFFER_DELAY_RANGES_S[links.hop_count])
+            links.schedule_offer(prober, probe, delay_s, is_upstream and not is_urgent, now_s)
 
     def handle_timer(self, demand: Demand, now_s: float) -> None:
         """Send the report, registration or probe that is due, and set `timer_s`."""
         if self.is_connected:
             self._send_report(now_s)
-            self.timer_s = self._report_due_s
-        elif self.isolation_start_s == math.inf and not demand.has_emergency:
-            self.timer_s = math.inf
+            self.timer_s = min(self._report_due_s, self._links.invite_dependents(now_s))
+        elif now_s < self.isolation_start_s and not demand.has_emergency:
+            self.timer_s = self.isolation_start_s
         else:
             self.timer_s = min(self._register(now_s), self._probe(demand, now_s))
 
@@ -193,16 +197,20 @@ class Discovery:
     def _register(self, now_s: float) -> float:
         """Return when the next registration is due."""
         links = self._links
-        upstreams = links.list_upstreams(now_s)[:_UPSTREAM_COUNT]
+        upstreams = [other for other in links.list_upstreams(now_s) if other.hop_count < links.hop_count]
+        del upstreams[1 : 1 - _UPSTREAM_COUNT]  # The best and the newest remain.
         if now_s >= self._report_due_s and upstreams:
             self._report_due_s = math.inf
             for upstream in upstreams:
                 upstream.registered_s = min(upstream.registered_s, now_s - REGISTRATION_INTERVAL_S)
         due_s = self._report_due_s if upstreams else math.inf
         for upstream in upstreams:
-            upstream_due_s = max(upstream.registered_s + REGISTRATION_INTERVAL_S, upstream.retry_s)
+            upstream_due_s = max(upstream.registered_s + REGISTRATION_INTERVAL_S, upstream.get_ready_s(now_s))
             if now_s >= upstream_due_s and links.is_idle:
-                self.send_registration(upstream, now_s)
+                packet = PeerPacket(
+                    PeerType.REGISTER, upstream.address, 0, encode_reaches(self._take_unreported(now_s))
+                )
+                links.send_request(upstream, packet, b"", False, now_s)
             due_s = min(due_s, upstream_due_s)
         return due_s
 
@@ -224,22 +232,17 @@ class Discovery:
                 interval_s, _PROBE_INTERVAL_MIN_S * _PROBE_INTERVAL_GROWTH ** min(self._probe_count, 9)
             )
             due_s = max(start_s, self._probed_s + interval_s * self._probe_jitter)
-        newcomer = demand.newcomer
-        if now_s < self._probed_newcomers.get(newcomer, -math.inf) + _BUNDLE_PROBE_INTERVAL_S:
-            newcomer = 0
-        if not has_upstream or self._is_probe_urgent:
-            due_s = min(due_s, self._probe_request_s, now_s if newcomer else math.inf)
+        elif demand.needs_upstreams:
+            due_s = self._probed_s + _BUNDLE_PROBE_INTERVAL_S * self._probe_jitter
         spacing_s = self._probe_spacing_s * links.count_crowd(now_s) * max(self._probe_jitter, 1)
         due_s = max(due_s, self._probed_s + spacing_s)
         if now_s < due_s or not links.is_idle:
             return due_s
-        is_urgent = self._is_probe_urgent or (demand.has_emergency and demand.needs_carriers)
+        is_urgent = has_upstream or (demand.has_emergency and self._probe_count < _URGENT_PROBE_COUNT)
         links.send_probe(
-            newcomer, PeerFlag.HAS_BUNDLES * demand.needs_carriers | PeerFlag.IS_URGENT * is_urgent, now_s
+            PeerFlag.NEEDS_CARRIERS * demand.needs_carriers | PeerFlag.IS_URGENT * is_urgent, now_s
         )
-        insert_bounded(self._probed_newcomers, newcomer, now_s, REACH_COUNT_MAX)
         self._probed_s, self._probe_count, self._probe_jitter = now_s, self._probe_count + 1, 0.0
-        self._probe_request_s, self._is_probe_urgent = math.inf, False
         return now_s + spacing_s
 
     def restart_probes(self) -> None:

@@ -31,10 +31,13 @@ _REACH_COUNT = 256
 GATEWAY_STORE_BYTES = GATEWAY_LIMITS.size_bytes + _REACH_COUNT * FlashReachTable.RECORD_BYTES
 
 _RECEIPT_DELAY_S, _COORDINATOR_RECEIPT_DELAY_S = 20.0, 10.0  # A proof within this time replaces the receipt.
-_RETRY_INTERVALS_S = 60.0, 180.0, 600.0, 3600.0  # The last one repeats.
+_RETRY_INTERVALS_S = 75.0, 600.0, 3600.0  # The last one repeats.
 _EMERGENCY_RETRY_INTERVALS_S = 25.0, 25.0, 60.0, 120.0, 600.0
 _COORDINATOR_RETRY_INTERVALS_S = 20.0, 40.0, 60.0  # These attempts use no airtime.
 _RELEASE_INTERVAL_S = 2.0  # Between retries, so that a backlog leaves the dispatcher room for other copies.
+_BOOT_RELEASE_INTERVAL_S = (
+    30.0  # Their destinations are probably still off, which costs each hop its retries.
+)
 _MENTION_GAP_S = 40.0  # A mention so soon after an attempt has crossed it.
 
 
@@ -56,6 +59,9 @@ class GatewayCustody:
         self._roster = roster
         self._port = port
         self._reaches = FlashReachTable(flash, GATEWAY_LIMITS.size_bytes, _REACH_COUNT)
+        entries = (e for e in self.store.list_entries() if roster.get_role(e.destination) is Role.HANDHELD)
+        for index, entry in enumerate(sorted(entries, key=lambda entry: not entry.is_emergency)):
+            self._set_due_time(entry, now_s + index * _BOOT_RELEASE_INTERVAL_S)
 
     def get_status(self) -> dict[str, Any]:
         return {"held": len(self.store.list_entries()), "storage_errors": self.store.error_count}
@@ -176,7 +182,7 @@ class GatewayCustody:
         if entry.is_proof and (receipt.status is CustodyStatus.FORWARDED or sender == entry.destination):
             self.store.remove_entry(entry)
         elif not entry.copy_count:
-            entry.attempt_count = max(entry.attempt_count, 2)
+            entry.attempt_count = max(entry.attempt_count, 1)
             entry.due_s += _RETRY_INTERVALS_S[-1 if receipt.status is CustodyStatus.CARRIED else 0]
             self.store.save_state(entry)
 

@@ -37,11 +37,13 @@ COPY_AIRTIME_SHARE = 0.15  # Of the channel, for the routine copies of all handh
 
 _UPLOAD_WINDOW = 3  # Routine bundles on their way to a gateway.
 _RECEIPT_TIMEOUT_S, _EMERGENCY_RECEIPT_TIMEOUT_S = 75.0, 30.0
-# From a handover until a message that is still unproven is handed over again. It doubles each time.
+# From a handover until a message that is still unproven is handed over again.
+_RETRY_GROWTH = 1.5
 _RETRY_INTERVAL_S, _EMERGENCY_RETRY_INTERVAL_S = 75.0, 40.0
-_RETRY_INTERVAL_MAX_S, _EMERGENCY_RETRY_INTERVAL_MAX_S = 3600.0, 300.0
+_RETRY_INTERVAL_MAX_S, _EMERGENCY_RETRY_INTERVAL_MAX_S = 1800.0, 300.0
 _WAITING_INTERVAL_S = 1800.0  # The same after a gateway has taken it. That gateway may lose its disk.
 _DUPLICATE_AGE_S = 30.0  # A bundle that returns so soon after its handover follows a lost receipt.
+_PROBED_ATTEMPT_COUNT = 5  # After this many handovers, the recipient is probably off.
 _RECEIPT_BYTES = 30
 _NEWCOMER_DELAY_S = 300.0  # By then, each handheld that was in range from the start has been heard.
 _STATE_INTERVAL_S, _BUSY_INTERVAL_S, _IDLE_INTERVAL_S = 2.0, 1.0, 30.0
@@ -72,10 +74,12 @@ class HandheldCustody:
         self._own = OwnBundles(address, endpoint, self.store, self._discovery)
         self._uploads: dict[bytes, tuple[Packet, float]] = {}  # By key, each with its timeout.
         self._handover_times_s: OrderedDict[bytes, float] = OrderedDict()  # By key.
-        self._callers: set[int] = set()  # Neighbors that hold bundles for this one, and await a registration.
         self._copy_allowed_s = self._state_due_s = -math.inf
         self._pending_count = 0
-        self.timer_s = now_s
+        for entry in self.store.list_entries():
+            if entry.status == CustodyStatus.WAITING:  # A gateway that has its proof sends that first.
+                entry.due_s = self.store.get_time_s(now_s) + _RETRY_INTERVAL_S * 2
+        self.timer_s = now_s if self.store.entry_count else self._discovery.isolation_start_s
 
     def handle_timer(self, now_s: float) -> None:
         pending_count, own = self._endpoint.pending_count, self._own
@@ -152,21 +156,15 @@ class HandheldCustody:
         links, discovery = self._links, self._discovery
         neighbor = links.receive_packet(sender, packet, now_s)
         is_addressed = packet.target == self._address
-        if is_addressed or not packet.target or packet.peer_type is PeerType.PROBE:
+        if is_addressed or not packet.target or packet.hop_count < links.hop_count:
             self.timer_s = now_s
         if neighbor:
             self._receive_current_packet(neighbor, packet, now_s)
-        elif (packet.peer_type is PeerType.PROBE and not packet.target) or (
-            is_addressed and _is_request(packet)
-        ):
-            is_waiting = any(entry.destination == sender for entry in self.store.list_entries())
-            discovery.answer_probe(sender, packet, is_waiting, now_s)
-        elif packet.hop_count < HANDHELD_HOP_COUNT_MAX and links.hop_count == NO_ROUTE:
-            discovery.request_probe(now_s)
-            self.timer_s = now_s
-        if (
-            packet.peer_type is PeerType.BUNDLE and not is_addressed
-        ):  # A proof needs no evidence of freshness.
+        elif _is_request(packet) and (is_addressed or not packet.target):
+            discovery.answer_probe(sender, packet, now_s)
+        elif packet.peer_type is not PeerType.PROBE:
+            discovery.observe_packet(sender, packet, now_s)
+        if packet.peer_type is PeerType.BUNDLE and not is_addressed:  # A proof cannot be outdated.
             bundle = parse_bundle(packet.body)
             is_held = any(entry.id_prefix == bundle.id_prefix for entry in self.store.list_entries())
             if bundle.is_proof and is_held and is_bundle_valid(bundle, self._roster):
@@ -180,13 +178,14 @@ class HandheldCustody:
             case PeerType.OFFER if links.request and links.request.target == sender:
                 if not links.request.key:
                     neighbor.registered_s = now_s
-                    self._callers.discard(sender)
                 links.finish_request()  # After a bundle, the offer brings the neighbor's new token.
             case PeerType.OFFER:
                 neighbor.registered_s = -math.inf  # It may have restarted.
-                if packet.flags & PeerFlag.HAS_BUNDLES:
-                    self._callers.add(sender)
+                neighbor.is_dependent = False
+                if neighbor.hop_count < HANDHELD_HOP_COUNT_MAX:
+                    self._retry_elsewhere(sender, now_s)
             case PeerType.REGISTER if isinstance(reaches := parse_custody_payload(packet.body), list):
+                neighbor.is_dependent = True
                 self._discovery.record_dependents(sender, [Reach(sender, sender, 0), *reaches], True, now_s)
                 links.send_reply(neighbor, PeerType.OFFER, b"", False, now_s)
             case PeerType.RECEIPT if isinstance(receipt := parse_custody_payload(packet.body), Receipt):
@@ -201,6 +200,16 @@ class HandheldCustody:
                         self._discovery.record_dependents(sender, [reach], False, now_s)
                 if answer := self._accept_bundle(bundle, sender, is_inbound, now_s):
                     links.send_reply(neighbor, PeerType.RECEIPT, answer.encode(), bundle.is_emergency, now_s)
+
+    def _retry_elsewhere(self, upstream: int, now_s: float) -> None:
+        """Give `upstream` the messages that others have taken without bringing a proof."""
+        for entry in self.store.list_entries():
+            if (
+                entry.holder not in (0, upstream)
+                and entry.status != CustodyStatus.WAITING
+                and entry.attempt_count > 1
+            ):
+                entry.due_s = min(entry.due_s, self.store.get_time_s(now_s) + _DUPLICATE_AGE_S)
 
     def _accept_bundle(
         self, bundle: Bundle, depositor: int, is_inbound: bool, now_s: float
@@ -218,7 +227,7 @@ class HandheldCustody:
             proof = self._endpoint.open_bundle(bundle, now_s)
             if not (proof and (entry := store.add_bundle(proof, self._address, 0, False, now_s))):
                 return refusal
-            entry.due_s, entry.copy_count = 0.0, 0
+            entry.due_s, entry.copy_count, entry.attempt_count, entry.holder = 0.0, 0, 0, depositor
             store.save_state(entry)
             hop = self._find_route(entry, now_s)
             is_returned = isinstance(hop, PeerNeighbor) and hop.address == depositor
@@ -272,11 +281,11 @@ class HandheldCustody:
         store.save_state(entry, is_synced=is_own)
 
     def _defer_entry(self, entry: Entry, delay_min_s: float, now_s: float) -> None:
-        delay_s = _RETRY_INTERVAL_S * 2 ** min(entry.attempt_count, 8)
+        delay_s = _RETRY_INTERVAL_S * _RETRY_GROWTH ** min(entry.attempt_count, 16)
         delay_s = max(min(delay_s, _RETRY_INTERVAL_MAX_S), delay_min_s)
         if entry.is_emergency:
             delay_s = min(
-                _EMERGENCY_RETRY_INTERVAL_S * 2 ** min(entry.attempt_count, 8),
+                _EMERGENCY_RETRY_INTERVAL_S * _RETRY_GROWTH ** min(entry.attempt_count, 8),
                 _EMERGENCY_RETRY_INTERVAL_MAX_S,
             )
         entry.attempt_count, entry.due_s = entry.attempt_count + 1, self.store.get_time_s(now_s) + delay_s
@@ -298,10 +307,16 @@ class HandheldCustody:
             hop for hop in inward_hops[:1] if hop.failure_count < FAILURE_COUNT_MAX
         ]
         if not discovery.is_connected:
-            routes += [upstream for upstream in links.list_upstreams(now_s) if upstream not in routes]
+            hop_count_max = links.hop_count - bool(entry.depositor)  # Only its source may send it sideways.
+            routes += [
+                o for o in links.list_upstreams(now_s) if o.hop_count <= hop_count_max and o not in routes
+            ]
         elif entry.depositor or self._own.get_record(entry, now_s).needs_gateway:
             routes.append(UPLINK_ADDRESS)
-        return routes[entry.attempt_count % len(routes)] if routes else None
+        # A proof returns as its message came. After a handover without a proof, the next route has its turn.
+        addresses = [route.address if isinstance(route, PeerNeighbor) else route for route in routes]
+        index = addresses.index(entry.holder) + bool(entry.attempt_count) if entry.holder in addresses else 0
+        return routes[index % len(routes)] if routes else None
 
     def _advance_transfers(self, now_s: float) -> None:
         store, links, discovery = self.store, self._links, self._discovery
@@ -319,23 +334,20 @@ class HandheldCustody:
             if hop is None or entry.key in self._uploads:
                 continue
             entry_due_s = max(
-                store.convert_time_s(entry.due_s), hop.retry_s if isinstance(hop, PeerNeighbor) else 0
+                store.convert_time_s(entry.due_s),
+                hop.get_ready_s(now_s) if isinstance(hop, PeerNeighbor) else -math.inf,
             )
             if time_s >= entry.due_s and now_s >= entry_due_s:
                 self._send_entry(entry, hop, now_s)
             due_s = min(due_s, entry_due_s)
         demand = Demand() if discovery.is_connected else self._copy_to_carriers(unrouted, now_s)
-        self._callers = {other.address for other in links.list_neighbors(now_s)} & self._callers
-        if self._callers and links.is_idle and (caller := links.get_neighbor(min(self._callers), now_s)):
-            discovery.send_registration(caller, now_s)
         discovery.handle_timer(demand, now_s)
-        if self._uploads or self._callers:
+        if self._uploads:
             due_s = now_s
-        if demand.needs_carriers or demand.newcomer:
+        if demand.has_bundles:
             due_s = min(due_s, self._copy_allowed_s if self._copy_allowed_s > now_s else math.inf)
         if not discovery.is_connected and now_s < discovery.isolation_start_s < math.inf:
             self._own.scan_due_s = min(self._own.scan_due_s, discovery.isolation_start_s)
-            due_s = min(due_s, discovery.isolation_start_s)
         due_s = min(due_s, discovery.timer_s)
         self.timer_s = min(due_s if due_s > now_s else now_s + _BUSY_INTERVAL_S, links.get_timer())
 
@@ -349,8 +361,7 @@ class HandheldCustody:
             is_inward = hop.address == entry.destination or hop is self._discovery.find_next_hop(
                 entry.destination, now_s
             )
-            if self._send_to_neighbor(entry, hop, is_inward, now_s) and entry.attempt_count and not is_inward:
-                self._discovery.request_probe(now_s, is_urgent=True)
+            self._send_to_neighbor(entry, hop, is_inward, now_s)
         elif entry.is_emergency or len(self._uploads) < _UPLOAD_WINDOW:
             bundle = self.store.read_bundle(entry, now_s)
             packet = bundle and bundle.create_packet(self._address, UPLINK_ADDRESS)
@@ -372,22 +383,27 @@ class HandheldCustody:
         """Give one of the own bundles among `entries`, which have no working route, to one more carrier."""
         links = self._links
         demand = Demand(bool(entries), any(entry.is_emergency for entry in entries))
-        neighbors = [other for other in links.list_neighbors(now_s) if now_s >= other.retry_s]
+        demand = demand._replace(
+            needs_upstreams=any(1 < e.attempt_count <= _PROBED_ATTEMPT_COUNT for e in entries)
+        )
+        neighbors = [other for other in links.list_neighbors(now_s) if now_s >= other.get_ready_s(now_s)]
         for entry in entries:
             if entry.depositor or (links.hop_count != NO_ROUTE and not entry.is_emergency):
                 continue
             record = self._own.get_record(entry, now_s)
-            copy_count, addresses = COPY_COUNTS[record.message_class], set(record.unconfirmed_carriers)
-            if entry.copy_count < copy_count:
+            copy_count = COPY_COUNTS[record.message_class]
+            since_s = max(record.created_s, self._discovery.isolation_start_s + _NEWCOMER_DELAY_S)
+            candidates = [
+                other
+                for other in neighbors
+                if other.address in record.unconfirmed_carriers
+                or (
+                    other.address not in record.carriers
+                    and entry.copy_count < copy_count * (1 + (other.met_s > since_s))
+                )
+            ]
+            if entry.copy_count < copy_count and not candidates:
                 demand = demand._replace(needs_carriers=True)
-                addresses.update(other.address for other in neighbors)
-            elif entry.copy_count < 2 * copy_count:
-                since_s = max(record.created_s, self._discovery.isolation_start_s + _NEWCOMER_DELAY_S)
-                newcomers = [a for a in links.list_newcomers(since_s, now_s) if a not in record.carriers]
-                addresses.update(newcomers)
-                unknown = (address for address in newcomers if not links.get_neighbor(address, now_s))
-                demand = demand._replace(newcomer=demand.newcomer or next(unknown, 0))
-            candidates = [other for other in neighbors if other.address in addresses - record.carriers]
             if candidates and (entry.is_emergency or now_s >= self._copy_allowed_s):
                 self._send_copy(entry, record, candidates, now_s)
         return demand

@@ -2,8 +2,8 @@
 
     PROBE -> OFFER -> REGISTER -> OFFER        BUNDLE -> RECEIPT
 
-Each packet has the sender's token and echoes the target's. Only a packet with a current echo changes a route
-or is stored. Any other gets at most an offer.
+Each packet has the sender's token and echoes the target's. Only a packet with a current echo is stored, or
+makes its sender an upstream. A probe may be a recording, so it only shows whom to try a bundle on.
 """
 
 import math
@@ -26,14 +26,15 @@ FAILURE_COUNT_MAX = 4  # With this many unanswered requests in a row, a neighbor
 
 _TOKEN_INTERVAL_S = 600.0
 _TOKEN_COUNT = 3
-_POLL_INTERVAL_S = 0.5
+_POLL_INTERVAL_S = 0.3
 _QUEUE_TIMEOUT_S = 60.0
 _ANSWER_TIMEOUT_RANGE_S = 6.0, 9.0
 _BACKOFF_S, _BACKOFF_MAX_S = 1.5, 120.0
 _CROWD_MEMORY_S = 900.0
 _REPLY_COUNT_MAX = 32
-# The number of other handhelds' offers to a prober after which one with a route, or a carrier, keeps silent.
-_ROUTE_OFFER_COUNT, _CARRIER_OFFER_COUNT = 2, 8
+_INVITATION_INTERVAL_S, _INVITATION_TIMEOUT_S = 14.0, 60.0
+_OPENING_DELAY_S, _OPENING_S = 1.2, 1.0  # The delay is random, so that carrier sense separates the senders.
+_OFFER_COUNT = 2  # After this many other offers of a route as good, a handheld keeps its own.
 
 
 @dataclass(slots=True)
@@ -46,6 +47,15 @@ class PeerNeighbor:
     failure_count: int = 0
     retry_s: float = -math.inf
     registered_s: float = -math.inf  # When it last confirmed this node's registration.
+    verified_s: float = -math.inf  # When it last echoed a current token.
+    met_s: float = -math.inf  # When it came into range.
+    is_dependent: bool = False  # It has registered here, so its route may be this node.
+    opening_s: float = -math.inf  # If it is intermittent: when this node may last answer its invitation.
+
+    def get_ready_s(self, now_s: float) -> float:
+        """Return when a request may go to this neighbor. Without any invitation, one goes blindly at last."""
+        is_closed = now_s > self.opening_s + _OPENING_S
+        return max(self.retry_s, self.opening_s + _INVITATION_TIMEOUT_S * is_closed)
 
 
 @dataclass(slots=True)
@@ -64,11 +74,6 @@ class Request(NamedTuple):
     key: bytes
 
 
-class _Sighting(NamedTuple):
-    first_s: float
-    last_s: float
-
-
 class NeighborLinks:
     """Its owner keeps `hop_count` current, and starts a request only while `is_idle`."""
 
@@ -84,10 +89,11 @@ class NeighborLinks:
         self._random = random
         self._time_scale = compute_time_scale(parameters)
         self._neighbors: OrderedDict[int, PeerNeighbor] = OrderedDict()
-        self._sightings: OrderedDict[int, _Sighting] = OrderedDict()  # Of handhelds without a route.
+        self._crowd_times_s: OrderedDict[int, float] = OrderedDict()  # When each was last heard.
         self._tokens: list[tuple[bytes, float]] = []  # The newest first, each with its creation time.
         self._replies: list[_Reply] = []
         self._sequence = 0
+        self._sent_s = -math.inf
         self._queued_packet: Packet | None = None
         self._is_request_queued = False
         self._poll_s = self._timeout_s = self._queue_timeout_s = math.inf
@@ -113,57 +119,57 @@ class NeighborLinks:
     def list_upstreams(self, now_s: float) -> list[PeerNeighbor]:
         """Return the neighbors through which a relay is within `HANDHELD_HOP_COUNT_MAX`, the best first."""
         upstreams = [
-            other for other in self.list_neighbors(now_s) if other.hop_count < HANDHELD_HOP_COUNT_MAX
+            other
+            for other in self.list_neighbors(now_s)
+            if other.hop_count < HANDHELD_HOP_COUNT_MAX and not (other.hop_count and other.is_dependent)
         ]
-        return sorted(
-            upstreams, key=lambda other: (other.hop_count, other.failure_count > 1, -other.registered_s)
-        )
+        return sorted(upstreams, key=lambda other: (other.hop_count, other.failure_count > 1, other.met_s))
 
     def count_crowd(self, now_s: float) -> int:
-        """Return how many handhelds without a route share the channel, including this one."""
-        return 1 + sum(now_s < sighting.last_s + _CROWD_MEMORY_S for sighting in self._sightings.values())
-
-    def list_newcomers(self, since_s: float, now_s: float) -> list[int]:
-        """Return the handhelds that came into range after `since_s`, the latest heard first."""
-        return [
-            address
-            for address, sighting in reversed(self._sightings.items())
-            if sighting.first_s > since_s and now_s < sighting.last_s + _CROWD_MEMORY_S
-        ]
-
-    def remove_neighbor(self, address: int) -> None:
-        self._neighbors.pop(address, None)
+        """Return how many handhelds without a relay share the channel, including this one."""
+        return 1 + sum(now_s < heard_s + _CROWD_MEMORY_S for heard_s in self._crowd_times_s.values())
 
     def receive_packet(self, sender: int, packet: PeerPacket, now_s: float) -> PeerNeighbor | None:
         """Return the sender's record if `packet` is for this node and is no recording."""
         if packet.hop_count:
-            previous = self._sightings.pop(sender, None)
-            is_known = previous and now_s < previous.last_s + _CROWD_MEMORY_S
-            sighting = _Sighting(previous.first_s if previous and is_known else now_s, now_s)
-            insert_bounded(self._sightings, sender, sighting, NEIGHBOR_COUNT_MAX)
-        if packet.target != self._address:
-            self._suppress_offers(sender, packet)
-            return None
+            self._crowd_times_s.pop(sender, None)
+            insert_bounded(self._crowd_times_s, sender, now_s, NEIGHBOR_COUNT_MAX)
         expiry_s = now_s - _TOKEN_COUNT * _TOKEN_INTERVAL_S
-        if not any(token == packet.echo and created_s > expiry_s for token, created_s in self._tokens):
+        is_current = packet.target == self._address and any(
+            token == packet.echo and created_s > expiry_s for token, created_s in self._tokens
+        )
+        is_intermittent = packet.peer_type is not PeerType.PROBE and packet.flags & PeerFlag.IS_INTERMITTENT
+        # After a packet for another handheld, that one answers first.
+        delay_s = self._random.uniform(0, _OPENING_DELAY_S) if is_intermittent else -math.inf
+        opening_s = (
+            now_s
+            + delay_s
+            + _OPENING_DELAY_S
+            * (packet.target not in (0, self._address) and packet.peer_type is PeerType.BUNDLE)
+        )
+        if known := self._neighbors.get(sender):
+            known.channel, known.opening_s = packet.channel, opening_s
+        if not is_current and packet.peer_type is not PeerType.PROBE:
+            self._suppress_offers(packet)
             return None
         neighbor = self._neighbors.pop(sender, None) or PeerNeighbor(sender)
-        neighbor.token, neighbor.channel, neighbor.hop_count = packet.token, packet.channel, packet.hop_count
-        neighbor.heard_s, neighbor.failure_count, neighbor.retry_s = now_s, 0, -math.inf
+        if now_s > neighbor.heard_s + _CROWD_MEMORY_S:
+            neighbor.met_s = now_s
+        neighbor.token, neighbor.channel, neighbor.heard_s = packet.token, packet.channel, now_s
+        neighbor.hop_count = packet.hop_count if is_current else max(neighbor.hop_count, packet.hop_count)
+        neighbor.failure_count, neighbor.retry_s, neighbor.opening_s = 0, -math.inf, opening_s
+        neighbor.verified_s = now_s if is_current else neighbor.verified_s
         insert_bounded(self._neighbors, sender, neighbor, NEIGHBOR_COUNT_MAX)
-        return neighbor
+        return neighbor if is_current else None
 
     def schedule_offer(
-        self, prober: int, probe: PeerPacket, flags: int, delay_range_s: tuple[float, float], now_s: float
+        self, prober: int, probe: PeerPacket, delay_s: float, is_optional: bool, now_s: float
     ) -> None:
-        is_optional = not (flags or probe.target or probe.flags & PeerFlag.IS_URGENT)
-        has_route = self.hop_count < HANDHELD_HOP_COUNT_MAX
-        rival_count_max = (
-            (_ROUTE_OFFER_COUNT if is_optional else math.inf) if has_route else _CARRIER_OFFER_COUNT
+        offer, due_s = (
+            PeerPacket(PeerType.OFFER, prober, echo=probe.token),
+            now_s + delay_s * self._time_scale,
         )
-        offer = PeerPacket(PeerType.OFFER, prober, flags, echo=probe.token)
-        due_s = now_s + self._random.uniform(*delay_range_s) * self._time_scale
-        self._add_reply(_Reply(due_s, offer, probe.channel, False, math.inf if flags else rival_count_max))
+        self._add_reply(_Reply(due_s, offer, probe.channel, False, _OFFER_COUNT if is_optional else math.inf))
 
     def send_reply(
         self, neighbor: PeerNeighbor, peer_type: PeerType, body: bytes, is_emergency: bool, now_s: float
@@ -171,8 +177,24 @@ class NeighborLinks:
         packet = PeerPacket(peer_type, neighbor.address, 0, body, echo=neighbor.token)
         self._add_reply(_Reply(now_s, packet, neighbor.channel, is_emergency))
 
-    def send_probe(self, target: int, flags: int, now_s: float) -> None:
-        self._transmit_packet(PeerPacket(PeerType.PROBE, target, flags), None, False, now_s)
+    def schedule_probe(self, target: int, channel: int, now_s: float) -> None:
+        """Ask `target`, which has just been heard, for an offer."""
+        due_s = now_s + self._random.uniform(0.5, 2.5) * self._time_scale
+        self._add_reply(_Reply(due_s, PeerPacket(PeerType.PROBE, target), channel, False))
+
+    def invite_dependents(self, now_s: float) -> float:
+        """Let the registered neighbors of an intermittent handheld send. Return when that is next due."""
+        is_needed = self._radio.is_intermittent and any(
+            other.is_dependent and now_s < other.verified_s + _CROWD_MEMORY_S
+            for other in self._neighbors.values()
+        )
+        if is_needed and self.is_idle and now_s >= self._sent_s + _INVITATION_INTERVAL_S:
+            channel = self._radio.get_listening_channel(now_s)
+            self._transmit_packet(PeerPacket(PeerType.OFFER, 0), channel, False, now_s)
+        return self._sent_s + _INVITATION_INTERVAL_S if is_needed else math.inf
+
+    def send_probe(self, flags: int, now_s: float) -> None:
+        self._transmit_packet(PeerPacket(PeerType.PROBE, 0, flags), None, False, now_s)
 
     def send_request(
         self, neighbor: PeerNeighbor, packet: PeerPacket, key: bytes, is_emergency: bool, now_s: float
@@ -193,7 +215,7 @@ class NeighborLinks:
                 self._poll_s = now_s + _POLL_INTERVAL_S
                 return
             self._radio.cancel_packet(self._queued_packet)
-            self._queued_packet = None
+            self._queued_packet, self._sent_s = None, now_s
             if self._is_request_queued:
                 self._is_request_queued = False
                 self._timeout_s = now_s + self._random.uniform(*_ANSWER_TIMEOUT_RANGE_S) * self._time_scale
@@ -214,7 +236,7 @@ class NeighborLinks:
         others = [other for other in self._replies if (other.packet.peer_type, other.packet.target) != key]
         self._replies = [*others, reply][-_REPLY_COUNT_MAX:]
 
-    def _suppress_offers(self, sender: int, packet: PeerPacket) -> None:
+    def _suppress_offers(self, packet: PeerPacket) -> None:
         for reply in self._replies:
             is_rival = packet.peer_type is PeerType.OFFER and packet.target == reply.packet.target
             if is_rival and packet.hop_count <= self.hop_count:
@@ -230,7 +252,8 @@ class NeighborLinks:
         self._sequence = (self._sequence + 1) % SEQUENCE_COUNT
         packet = packet._replace(
             hop_count=self.hop_count,
-            channel=self._radio.listening_channel,
+            flags=packet.flags | PeerFlag.IS_INTERMITTENT * self._radio.is_intermittent,
+            channel=self._radio.get_listening_channel(now_s),
             sequence=0 if packet.peer_type is PeerType.BUNDLE else self._sequence,
             token=self._tokens[0][0],
         )

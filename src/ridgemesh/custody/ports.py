@@ -52,11 +52,14 @@ class NeighborRadio(Protocol):
     """A handheld's radio network."""
 
     @property
-    def parent(self) -> int: ...
+    def is_intermittent(self) -> bool:
+        """Whether this handheld hears others only for a few seconds after each of its own packets."""
 
-    @property
-    def listening_channel(self) -> int:
-        """What another handheld passes to `send_to_handhelds` to reach this one. It is below 16."""
+    def get_listening_channel(self, now_s: float) -> int:
+        """Return what another handheld passes to `send_to_handhelds` to reach this one. It is below 16."""
+
+    def follow_channel(self, channel: int | None) -> None:
+        """Listen on the `channel` of an upstream, or with None on the default one."""
 
     def is_connected(self, now_s: float) -> bool:
         """Return whether a relay with an uplink is in range."""

@@ -175,11 +175,11 @@ class BundleStore:
         offset = _INDEX_OFFSET + entry.slot * _ENTRY_BYTES + _SUMMARY_BYTES
         self._write_bytes(offset, _add_checksum(_STATE.pack(*state)), is_synced)
 
-    def remove_entry(self, entry: Entry) -> None:
-        """It is not synced. A bundle that returns after a power loss is only a duplicate."""
+    def remove_entry(self, entry: Entry, is_synced: bool = False) -> None:
+        """A bundle that returns after a power loss is only a duplicate."""
         if self._cache is not None:
             self._cache.pop(entry.slot, None)
-        self._write_bytes(_INDEX_OFFSET + entry.slot * _ENTRY_BYTES, bytes(_ENTRY_BYTES))
+        self._write_bytes(_INDEX_OFFSET + entry.slot * _ENTRY_BYTES, bytes(_ENTRY_BYTES), is_synced)
 
     def remove_proven_entries(self, proof: Bundle, roster: Roster) -> list[Entry]:
         """Remove and return the copies of the message that the verified `proof` answers."""
@@ -190,7 +190,7 @@ class BundleStore:
             and proof.is_answer(entry.source, entry.destination, entry.id_prefix, roster)
         ]
         for entry in entries:
-            self.remove_entry(entry)
+            self.remove_entry(entry, is_synced=True)
         return entries
 
     def find_proof(self, message: Bundle, roster: Roster, now_s: float) -> tuple[Entry, Bundle] | None:

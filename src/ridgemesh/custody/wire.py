@@ -76,10 +76,10 @@ class PeerType(IntEnum):
     RECEIPT = 4
 
 
-class PeerFlag(IntEnum):
-    # In a probe: the sender looks for carriers. In an offer: the sender needs a registration.
-    HAS_BUNDLES = 1
+class PeerFlag:
+    NEEDS_CARRIERS = 1  # In a probe.
     IS_URGENT = 2  # In a probe: no handheld may leave the answer to others.
+    IS_INTERMITTENT = 2  # In any other type: the sender listens only for a few seconds from now.
     IS_INBOUND = 4  # With a bundle: it travels away from the network, toward its destination.
 
 
@@ -87,7 +87,7 @@ class PeerPacket(NamedTuple):
     """Handhelds without a relay share no mesh time, so `echo` is what shows that a packet is no recording."""
 
     peer_type: PeerType
-    target: int  # 0 in a probe for all handhelds in range.
+    target: int  # 0 for all. Such an offer is an invitation to send now.
     flags: int = 0
     body: bytes = b""
     hop_count: int = NO_ROUTE  # The handhelds between the sender and a relay.

@@ -44,6 +44,7 @@ class GatewayNode(RouterNode):
             uplink=context.uplink,
             flash=context.flash,
             log_flash=context.log_flash,
+            custody_flash=context.custody_flash,
             read_presigned_announces=context.read_presigned_announces,
             arena=self.arena,
             node=self,

@@ -10,7 +10,7 @@ from ridgemesh.core.radio_packet import (
 )
 from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.access.cells.congestion import CellCongestionControl
-from ridgemesh.radio.access.cells.handheld import HandheldCellAccess
+from ridgemesh.radio.access.cells.visitor import VisitingCellAccess
 from ridgemesh.radio.access.interface import ChannelAccess, RadioParts
 from ridgemesh.radio.link.queue import compute_digest
 from ridgemesh.radio.network import RadioNetwork
@@ -34,7 +34,7 @@ class HandheldNetwork(RadioNetwork):
     def _create_cell_access(
         self, parts: RadioParts, congestion: CellCongestionControl, now_s: float
     ) -> ChannelAccess:
-        return HandheldCellAccess(parts, congestion, now_s)
+        return VisitingCellAccess(parts, congestion, now_s)
 
     def send_packet(self, packet: Packet, now_s: float) -> bool:
         is_tree_broadcast = packet.kind is PacketKind.GROUP and self._router.parent  # It needs no uplink.
@@ -51,12 +51,30 @@ class HandheldNetwork(RadioNetwork):
         return self._router.can_reach(destination, now_s)
 
     def send_to_handhelds(self, packet: Packet, channel: int | None, now_s: float) -> bool:
-        """Queue a `packet` for `NEARBY_ADDRESS`. `channel` is its target's `listening_channel`, if known."""
+        """Queue a `packet` for `NEARBY_ADDRESS`. `channel` is its target's listening channel, if known."""
+        if isinstance(self._access, VisitingCellAccess):
+            self._access.side.target_frequency = self._find_frequency(channel)
         return self.send_packet(packet, now_s)
 
+    def get_listening_channel(self, now_s: float) -> int:
+        access = self._access
+        return (
+            access.side.get_frequency(access.is_in_cell, now_s)
+            if isinstance(access, VisitingCellAccess)
+            else 0
+        )
+
+    def follow_channel(self, channel: int | None) -> None:
+        """Listen on the `channel` of an upstream, or with None on the default one."""
+        if isinstance(self._access, VisitingCellAccess):
+            self._access.side.upstream_frequency = self._find_frequency(channel)
+
+    def _find_frequency(self, channel: int | None) -> int | None:
+        return channel if channel in range(self._context.parameters.frequency_count) else None
+
     @property
-    def listening_channel(self) -> int:
-        return 0
+    def is_intermittent(self) -> bool:
+        return isinstance(self._access, VisitingCellAccess) and self._access.is_in_cell
 
     def is_connected(self, now_s: float) -> bool:
         """Return whether this handheld has a relay with an uplink, and has heard it lately.

@@ -127,11 +127,12 @@ async function refreshState() {
   await network.refreshFaults(status);
 }
 
-function describeLink({ daemon, radio, membership }) {
+function describeLink({ custody, daemon, radio, membership }) {
   if (membership?.is_revoked) return ["danger", "Revoked"];
   if (!radio) return daemon.is_hub_connected ? ["success", "Connected"] : ["danger", "No hub"];
   if (!daemon.is_modem_connected) return ["danger", "No radio"];
   if (radio.has_uplink && radio.lacks_command) return ["warning", "No coordinator"];
+  if (!radio.has_uplink && custody?.through) return ["warning", `Through ${custody.through}`];
   return radio.has_uplink ? ["success", "Connected"] : ["danger", "No gateway"];
 }
 

@@ -6,6 +6,7 @@ from ridgemesh.core.radio_packet import NEARBY_ADDRESS
 from ridgemesh.radio.access.cells.modem import TunedModem
 from ridgemesh.radio.access.cells.packets import create_candidate, fill_frame
 from ridgemesh.radio.access.interface import RadioParts
+from ridgemesh.radio.broadcast import is_broadcast_part
 from ridgemesh.radio.link.queue import EntryState, QueueEntry
 from ridgemesh.radio.wire.frame import PACKET_OVERHEAD_BYTES_MAX, Frame, get_frame_id
 
@@ -14,10 +15,13 @@ _NEARBY_KEY = NEARBY_ADDRESS.to_bytes(2)
 
 
 class BroadcastSweep:
-    """Sends the waiting broadcasts on each frequency in turn, and then returns to the first."""
+    """Sends the waiting broadcasts on each frequency in turn, and then returns to the first.
 
-    def __init__(self, parts: RadioParts, modem: TunedModem) -> None:
-        self._parts, self._modem = parts, modem
+    With `is_for_custody`, it takes custody's packets instead. Custody repeats them, so they get one pass.
+    """
+
+    def __init__(self, parts: RadioParts, modem: TunedModem, is_for_custody: bool = False) -> None:
+        self._parts, self._modem, self._is_for_custody = parts, modem, is_for_custody
         self._sent_count = self._home_frequency = 0
 
     @property
@@ -29,7 +33,10 @@ class BroadcastSweep:
         if link.due_s == math.inf or not link.queue.contains_bytes(_NEARBY_KEY):
             return []
         return [
-            entry for entry in link.list_entries(EntryState.WAITING) if entry.destination == NEARBY_ADDRESS
+            entry
+            for entry in link.list_entries(EntryState.WAITING)
+            if entry.destination == NEARBY_ADDRESS
+            and is_broadcast_part(link.queue.read_packet(entry)) != self._is_for_custody
         ]
 
     def get_due_s(self) -> float:
@@ -37,8 +44,8 @@ class BroadcastSweep:
             return -math.inf
         return min((entry.due_s for entry in self._list_entries()), default=math.inf)
 
-    def send_frame(self, now_s: float) -> bytes | None:
-        """Call this only while the modem is free."""
+    def send_frame(self, now_s: float, target_frequency: int | None = None) -> bytes | None:
+        """Call this only while the modem is free. With `target_frequency`, one frame ends the sweep."""
         context, link, modem = self._parts.context, self._parts.link, self._modem
         if not self.has_started:
             self._home_frequency = modem.frequency
@@ -46,12 +53,17 @@ class BroadcastSweep:
         candidates = [create_candidate(context, link, entry, now_s) for entry in entries]
         selected, _ = fill_frame(candidates, context.parameters.mtu_bytes - PACKET_OVERHEAD_BYTES_MAX // 2)
         data, frequency_count = None, context.parameters.frequency_count
+        frequencies = [(self._home_frequency + index) % frequency_count for index in range(frequency_count)]
+        if self._is_for_custody:  # The listening frequency comes last, so that no answer is missed.
+            frequencies = frequencies[::-1] if target_frequency is None else [target_frequency]
+        else:
+            frequencies *= _PASS_COUNT
         if selected:  # Otherwise its sender has cancelled it.
             frame = Frame(context.own_address, [item.hop for item in selected])
             data = self._parts.transceiver.seal_frame(frame, now_s)
-            modem.change_frequency((self._home_frequency + self._sent_count) % frequency_count, now_s)
+            modem.change_frequency(frequencies[self._sent_count % len(frequencies)], now_s)
             modem.send_frame(data, now_s, senses_carrier=True)
-        self._sent_count = (self._sent_count + 1) % (_PASS_COUNT * frequency_count) if data else 0
+        self._sent_count = self._sent_count + 1 if data and self._sent_count + 1 < len(frequencies) else 0
         if not self.has_started:
             link.record_attempts(
                 [item.entry for item in selected], get_frame_id(data or b""), lambda _: now_s, now_s

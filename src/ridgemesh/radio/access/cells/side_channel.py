@@ -1,0 +1,72 @@
+"""A handheld's exchanges with other handhelds, in a district with several frequencies.
+
+A cell's frequency is too busy to receive a handheld that cannot sense it. So the exchanges use a *side
+frequency* on which the handheld with the route hears no cell. That one *visits* it between its cell's frames,
+and starts each visit with a packet. Those without a route stay there, except for one step of their search.
+"""
+
+import math
+
+from ridgemesh.radio.access.cells.selection import CellTable
+from ridgemesh.radio.context import RadioContext
+
+_ANSWER_WAIT_S, _PROBE_WAIT_S = 3.5, 7.0  # A visit lasts this long after its last frame.
+_CELL_VISIT_MAX_S, _CELL_STAY_MIN_S, _CELL_STAY_MAX_S = 14.0, 5.0, 15.0
+_VISIT_MAX_S, _SEARCH_STEP_S = 70.0, 8.0  # Without a route.
+_CHOICE_LIFETIME_S = 900.0  # After the last visit. Until then, other handhelds may be waiting there.
+
+
+class SideChannel:
+    """During a visit, the handheld's other access is suspended."""
+
+    def __init__(self, context: RadioContext, table: CellTable) -> None:
+        self.target_frequency: int | None = None  # Of the queued packet. None stands for all.
+        self.upstream_frequency: int | None = None
+        self.start_s = self.end_s = self.ended_s = -math.inf
+        self.is_visiting = False
+        self.return_frequency = 0
+        self._context = context
+        self._table = table
+        self._chosen_frequency, self._choice_expiry_s = 0, -math.inf
+
+    def get_frequency(self, is_in_cell: bool, now_s: float) -> int:
+        """Return where this handheld listens for other handhelds."""
+        if not is_in_cell:
+            return self.upstream_frequency or 0
+        if now_s > self._choice_expiry_s:
+            count = self._context.parameters.frequency_count
+            self._chosen_frequency = min(range(count), key=self._rank_frequency)
+        self._choice_expiry_s = now_s + _CHOICE_LIFETIME_S
+        return self._chosen_frequency
+
+    def _rank_frequency(self, frequency: int) -> tuple[int, bool, int]:
+        """Joins use frequency 0. The address spreads the choices of neighboring handhelds."""
+        cell_count = sum(cell.frequency == frequency for cell in self._table.cells.values())
+        offset = (frequency - self._context.own_address) % self._context.parameters.frequency_count
+        return cell_count, frequency == 0, offset
+
+    def get_start_s(self, has_packet: bool, has_upward_packet: bool, is_in_cell: bool) -> float:
+        """Return when the next visit may start."""
+        if is_in_cell:
+            stay_s = _CELL_STAY_MAX_S if has_upward_packet else _CELL_STAY_MIN_S
+            return self.ended_s + stay_s if has_packet else math.inf
+        if has_packet:
+            return -math.inf
+        return math.inf if self.upstream_frequency is None else self.ended_s + _SEARCH_STEP_S
+
+    def start_visit(self, return_frequency: int, is_in_cell: bool, now_s: float) -> None:
+        self.is_visiting, self.start_s, self.end_s = True, now_s, now_s
+        self.return_frequency = return_frequency
+        self.extend_visit(is_in_cell, now_s)
+
+    def extend_visit(self, is_in_cell: bool, now_s: float) -> None:
+        """Note that a frame of an exchange has been sent or received."""
+        limit_s = self.start_s + (_CELL_VISIT_MAX_S if is_in_cell else _VISIT_MAX_S)
+        wait_s = (
+            _ANSWER_WAIT_S if is_in_cell else _PROBE_WAIT_S if self.upstream_frequency is None else math.inf
+        )
+        self.end_s = max(self.end_s, min(now_s + wait_s, limit_s))
+
+    def end_visit(self, now_s: float) -> None:
+        if self.is_visiting:
+            self.is_visiting, self.ended_s = False, now_s

@@ -1,0 +1,101 @@
+"""Channel access at a handheld that can use cells, with its visits to the side frequency."""
+
+import math
+
+from ridgemesh.core.radio_packet import NEARBY_ADDRESS
+from ridgemesh.radio.access.cells.congestion import CellCongestionControl
+from ridgemesh.radio.access.cells.handheld import HandheldCellAccess
+from ridgemesh.radio.access.cells.side_channel import SideChannel
+from ridgemesh.radio.access.cells.sweep import BroadcastSweep
+from ridgemesh.radio.access.cells.switch import AccessMode
+from ridgemesh.radio.access.interface import RadioParts
+from ridgemesh.radio.link.queue import EntryState
+from ridgemesh.radio.wire.frame import Frame
+
+
+class VisitingCellAccess(HandheldCellAccess):
+    def __init__(self, parts: RadioParts, congestion: CellCongestionControl, now_s: float) -> None:
+        super().__init__(parts, congestion, now_s)
+        self.side = SideChannel(parts.context, self._table)
+        self._peer_sweep = BroadcastSweep(parts, self._modem, is_for_custody=True)
+        self._is_delegating = False  # The base class repeats its steps until `get_timer` is in the future.
+
+    @property
+    def is_in_cell(self) -> bool:
+        return self._mode is AccessMode.CELL
+
+    def receive_bytes(self, data: bytes, margin_db: float | None, now_s: float) -> Frame | None:
+        frame = super().receive_bytes(data, margin_db, now_s)
+        if frame and frame.is_for_nearby and self.side.is_visiting:
+            self.side.extend_visit(self.is_in_cell, now_s)
+        return frame
+
+    @property
+    def _shares_frequency(self) -> bool:
+        """Whether it has a route on frequency 0, where contention sends custody's packets with the others."""
+        return self._mode is AccessMode.CONTENTION and self._parts.router.has_uplink
+
+    @property
+    def _must_return(self) -> bool:
+        return self._shares_frequency or self._sweep.get_due_s() < math.inf  # The latter is an SOS.
+
+    def _get_side_due_s(self) -> float:
+        side, packet_due_s = self.side, self._peer_sweep.get_due_s()
+        if side.is_visiting:
+            due_s = -math.inf if self._must_return else min(packet_due_s, side.end_s)
+        elif self._sweep.get_due_s() < math.inf or (self._shares_frequency and side.target_frequency == 0):
+            return math.inf
+        elif self._shares_frequency:
+            due_s = packet_due_s
+        elif self._mode is AccessMode.SOLICITATION or (
+            self.is_in_cell and self._client and self._client.slot_s < math.inf
+        ):
+            return math.inf
+        else:
+            has_packet = packet_due_s < math.inf
+            due_s = side.get_start_s(has_packet, has_packet and self._has_upward_packet(), self.is_in_cell)
+        return due_s if due_s == math.inf else max(due_s, self._modem.free_s, self._contention_end_s)
+
+    def _has_upward_packet(self) -> bool:
+        entries = self._parts.link.queue.list_entries()
+        return any(
+            entry.state <= EntryState.SENT and entry.destination != NEARBY_ADDRESS for entry in entries
+        )
+
+    def get_timer(self) -> float:
+        if self._is_delegating:
+            return super().get_timer()
+        due_s = self._get_side_due_s()
+        return (
+            due_s
+            if self.side.is_visiting or self._peer_sweep.has_started
+            else min(due_s, super().get_timer())
+        )
+
+    def send_due_frame(self, now_s: float) -> bytes | None:
+        side, sweep = self.side, self._peer_sweep
+        if now_s < self._get_side_due_s():
+            self._is_delegating = not (side.is_visiting or sweep.has_started)
+            data = super().send_due_frame(now_s) if self._is_delegating else None
+            self._is_delegating = False
+            return data
+        if side.is_visiting and not sweep.has_started and (self._must_return or now_s >= side.end_s):
+            self._end_visit(now_s)
+        elif not (side.is_visiting or self._shares_frequency):
+            side.start_visit(self._modem.frequency, self.is_in_cell, now_s)
+            self._modem.change_frequency(side.get_frequency(self.is_in_cell, now_s), now_s)
+        elif sweep.get_due_s() <= now_s:
+            side.extend_visit(self.is_in_cell, now_s + 1)  # About when the frame ends.
+            return sweep.send_frame(now_s, side.target_frequency)
+        return None
+
+    def _end_visit(self, now_s: float) -> None:
+        side = self.side
+        side.end_visit(now_s)
+        self._timeout_s += now_s - side.start_s
+        frequency = self._client.cell.frequency if self._client and self.is_in_cell else side.return_frequency
+        self._modem.change_frequency(0 if self._mode is AccessMode.CONTENTION else frequency, now_s)
+
+    def _attach(self, relay: int, now_s: float) -> None:
+        self.side.end_visit(now_s)
+        super()._attach(relay, now_s)
