@@ -4,6 +4,7 @@ Usage: PYTHONPATH=tests python benchmarks/tracks.py [--frequencies 8] [--interva
 
 A position's age is that of the newest fix at the first coordinator, sampled every 10 s for every handheld.
 With --check, the walks then end, and every coordinator must get every fix within 5 m.
+With --photos, that many handhelds fetch a photo of 3,000 bytes at the start of the measured period.
 """
 
 import math
@@ -18,7 +19,8 @@ import click
 from support.tracks import Walker, ignore_track_events
 
 from ridgemesh.crypto.roster import Role
-from ridgemesh.messaging.model import InboxMessage, Location
+from ridgemesh.incident.search import photos
+from ridgemesh.messaging.model import COMMAND_RECIPIENT, InboxMessage, Location
 from ridgemesh.messaging.store.messages import MessageStore
 from ridgemesh.messaging.store.tracks import list_received_points
 from ridgemesh.node.config import NodeConfig
@@ -51,7 +53,16 @@ def create_walk(random, lat, lon):
     return locate
 
 
-def simulate_district(seed, interval_s, text_load, should_check, **settings):
+def request_photos(coordinators, hosts, photo_id, photo):
+    for coordinator in coordinators:
+        photos.save_photo(coordinator.node.messenger.context, photo)
+        coordinator.schedule_timer()
+    for host in hosts:
+        photos.request_photo(host.node.messenger, photo_id, COMMAND_RECIPIENT, host.now_s)
+        host.schedule_timer()
+
+
+def simulate_district(seed, interval_s, text_load, photo_count, should_check, **settings):
     options = GeneratorOptions(
         seed=seed, load=round(text_load / TEXT_SHARE), field=True, command=True, drain=150, **settings
     )
@@ -69,10 +80,19 @@ def simulate_district(seed, interval_s, text_load, should_check, **settings):
                 Walker(simulator, simulator.hosts[node["name"]], interval_s, locate, delay_s=delay_s)
             )
     fix_times_s, ages_s = dict.fromkeys((walker.address for walker in walkers), 0), []
-    causes = Counter()
+    causes, photo = Counter(), random.randbytes(photos.PHOTO_BYTES_MAX)
+    photo_id, names = photos.compute_photo_id(photo), simulator.scenario.get_names(Role.HANDHELD)
+    requesters = [simulator.hosts[name] for name in random.sample(names, photo_count)]
+    if requesters:
+        scheduler.call_at(options.warmup, request_photos, coordinators, requesters, photo_id, photo)
 
     def record_event(name, event):
-        if name == coordinators[0].name and isinstance(message := event.message, InboxMessage):
+        message = event.message
+        if (
+            name == coordinators[0].name
+            and isinstance(message, InboxMessage)
+            and isinstance(message.content, Location)
+        ):
             fix_times_s[message.sender] = max(fix_times_s[message.sender], message.created_at_s)
 
     ignore_track_events(simulator, record_event)
@@ -94,6 +114,12 @@ def simulate_district(seed, interval_s, text_load, should_check, **settings):
             f"{min(percentiles_s[n - 1], 9999):.0f}" for n in (50, 90, 99)
         )
         line += "".join(f", {cause} {count / len(ages_s):.2%}" for cause, count in causes.most_common())
+    if requesters:
+        progress = [
+            photos.read_photo(MessageStore(h.database), photo_id, COMMAND_RECIPIENT) for h in requesters
+        ]
+        line += f"; {sum(p.data == photo for p in progress)} of {photo_count} photos complete"
+        line += f", {sum(len(p.parts) for p in progress)} parts"
     if should_check:
         for walker in walkers:
             walker.has_fix = False
@@ -117,6 +143,7 @@ def simulate_district(seed, interval_s, text_load, should_check, **settings):
 @click.argument("seeds", type=int, nargs=-1, required=True)
 @click.option("--interval", "interval_s", type=float, default=NodeConfig(Role.HANDHELD).report_interval_s)
 @click.option("--texts", "text_load", default=1500, help="Per hour.")
+@click.option("--photos", "photo_count", default=0)
 @click.option("--check", "should_check", is_flag=True)
 @click.option("--jobs", "job_count", default=2)
 @click.option("--frequencies", default=1)

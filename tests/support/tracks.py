@@ -5,17 +5,18 @@ from types import SimpleNamespace
 
 from ridgemesh.daemon.api.mailbox import Mailbox
 from ridgemesh.daemon.position_reports import PositionReporter
-from ridgemesh.messaging.model import Location
+from ridgemesh.messaging.model import Location, TypedPayload
 from ridgemesh.messaging.track_report import FIX_ERROR_M_MAX, TrackFix, TrackReport
 
 
 def ignore_track_events(simulator, handle_event=lambda name, event: None):
-    """The scenario has no event for a track report, so the checker would take it for a forged message."""
+    """The scenario has no event for a track report or a photo, so the checker would report a forgery."""
     recorder = simulator.runner.recorder
     record_event = recorder.record_message_event
 
     def route_event(name, event):
-        (handle_event if isinstance(event.message.content, TrackReport) else record_event)(name, event)
+        is_unlisted = isinstance(event.message.content, TrackReport | TypedPayload)
+        (handle_event if is_unlisted else record_event)(name, event)
 
     recorder.record_message_event = route_event
 
