@@ -48,7 +48,7 @@ class ReportingDistrict:
         self.frequency_counts = dict.fromkeys(self.levels_db, 8)
         self.handheld_counts = dict.fromkeys(self.levels_db, 15)
         self.timings = dict.fromkeys(self.levels_db, encode_timing(RadioParameters()))
-        self.has_started, self.message_counts = False, {}
+        self.has_started, self.message_counts, self.utilizations = False, {}, {}
         self.adopters = {}  # Of the relays that have left their planned parents, until their next share.
         self.shares, self.orders, self.deaf, self.planners = {}, [], set(), {}
         for address in sorted(self.addresses[f"coordinator{index}"] for index in range(2)):
@@ -80,6 +80,7 @@ class ReportingDistrict:
     def send_report(self, relay):
         share, gateway = self.shares.get(relay), relay if relay in self.gateways else self.gateways[0]
         frequency = share.frequency if share and not share.is_withdrawal else NO_CELL
+        is_in_cell = self.has_started and frequency != NO_CELL
         links = LinkReport(
             share.version if share else 0,
             self.adopters.get(relay, share.parent if share else 0),
@@ -87,7 +88,7 @@ class ReportingDistrict:
             self.frequency_counts[relay],
             frequency,
             compute_timing_digest(self.timings[relay]),
-            share.utilization if self.has_started and frequency != NO_CELL else None,
+            self.utilizations.get(relay, share.utilization) if is_in_cell else None,
             self.levels_db[relay],
         )
         data = encode_link_report(links)
@@ -215,9 +216,9 @@ def test_overload_that_silences_a_relay_does_not_block_its_own_cure():
     district = ReportingDistrict()
     relay = district.addresses["relay1"]
     district.deaf.add(relay)
-    district.advance_time(120)
+    district.advance_time(75)
     assert district.shares == {}
-    district.advance_time(60)
+    district.advance_time(45)
     assert district.shares.keys() == district.levels_db.keys() - {relay}
     district.deaf.clear()
     district.advance_time(300)
@@ -296,6 +297,17 @@ def test_crowd_moves_a_relay_to_the_other_tree(has_busy_senders):
     assert district.shares[relay].root == district.addresses["gateway1"]
 
 
+def test_measured_utilization_moves_a_relay_that_the_counts_would_leave():
+    district = create_planned_district(links=[*LINKS[:2], *create_chain("gateway1", "relay1", margin_db=4)])
+    gateway, relay = district.addresses["gateway0"], district.addresses["relay1"]
+    district.advance_time(700)
+    assert district.shares[relay].root == gateway
+    district.utilizations = {gateway: 0.95, district.addresses["relay0"]: 0.95}
+    district.send_report(district.addresses["relay0"])
+    district.advance_time(700)
+    assert district.shares[relay].root == district.addresses["gateway1"]
+
+
 def test_plan_outlasts_a_short_pause_and_is_withdrawn_after_a_long_one():
     district = create_planned_district()
     district.load_per_hour = 100
@@ -332,17 +344,19 @@ def test_truncated_reports_are_refused_and_change_nothing():
     assert district.get_status() == status
 
 
-def test_revision_leaves_other_trees_alone():
-    district = create_planned_district(
-        links=create_chain("gateway0", "relay0") + create_chain("gateway1", "gateway2")
-    )
+@pytest.mark.parametrize(("load_per_hour", "expected_names"), [(100, {"gateway0", "relay0"}), (1200, set())])
+def test_crowd_revises_only_its_own_tree_and_only_on_standby(load_per_hour, expected_names):
+    """A running cell measures its own load."""
+    links = create_chain("gateway0", "relay0") + create_chain("gateway1", "gateway2")
+    district = ReportingDistrict(links, load_per_hour)
+    district.advance_time(400)
     shares = dict(district.shares)
     district.handheld_counts[district.addresses["relay0"]] = 150
     district.advance_time(700)
     revised = {
         name for name, relay in district.addresses.items() if district.shares.get(relay) != shares.get(relay)
     }
-    assert revised == {"gateway0", "relay0"}
+    assert revised == expected_names and len(shares) == 4
 
 
 def test_relay_that_returns_from_a_long_outage_needs_no_revision():

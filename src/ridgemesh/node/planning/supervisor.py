@@ -31,7 +31,7 @@ from ridgemesh.radio.planning.costs import create_planner_settings
 from ridgemesh.radio.planning.planner import CellPlan, compute_plan
 
 # For the relays to tell their handhelds, and for a revision also to deliver the shares.
-START_NOTICE_S, REVISION_NOTICE_S = 20, 120
+START_NOTICE_S, REVISION_NOTICE_S = 20, 75
 INTERFERENCE_MAX = 0.4  # Of `CellPlan`. Above it, cells carry less than contention.
 
 _TICK_S, _STEP_INTERVAL_S = 5.0, 0.001
@@ -41,13 +41,13 @@ _HEARTBEAT_TIMEOUT_S = 3.5 * _HEARTBEAT_INTERVAL_S
 _RETRY_INTERVAL_MIN_S, _RETRY_INTERVAL_MAX_S, _RETRY_GROWTH = 20.0, 300.0, 1.25
 _REQUEST_DELAY_S = 240.0  # A relay that has just started reports by itself.
 _SILENT_INTERVAL_S = 45.0  # That of the fifth request.
-_SURVEY_TIMEOUT_S, _UNREPORTED_SHARE_MAX = 150.0, 0.25
-_SETTLING_S = 60.0  # After a plan takes effect, the routes follow it.
-_DELIVERY_TIMEOUT_S, _UNCONFIRMED_SHARE_MAX = 100.0, 0.1  # Of a first plan that is needed at once.
+_TAKEOVER_TIMEOUT_S = 150.0
+_SURVEY_TIMEOUT_S, _UNREPORTED_SHARE_MAX = 90.0, 0.25
+_SETTLING_S = 45.0  # After a plan takes effect, the routes follow it.
+_DELIVERY_TIMEOUT_S, _UNCONFIRMED_SHARE_MAX = 40.0, 0.1  # Of a first plan that is needed at once.
 _REVIEW_INTERVAL_MIN_S, _REVIEW_INTERVAL_MAX_S = 150.0, 600.0  # It doubles, as the survey becomes complete.
 _DESIGN_RATE_PER_HOUR = 20  # Of a handheld. A plan for this peak also serves any lower load.
-# Beyond these, the appointments no longer fit the visits.
-_UTILIZATION_RISE_MAX, _PERIOD_RATIO_MAX = 0.15, 1.3
+_UTILIZATION_CHANGE_MAX, _PATH_COST_CHANGE_MAX = 0.15, 0.3  # Both are part of a cell's first price.
 
 
 class PlanSupervisor:
@@ -134,7 +134,7 @@ class PlanSupervisor:
                 self._send_message(relay, ADDRESS.pack(relay) + START_NOTICE_S.to_bytes(), now_s)
                 self.state, self._start_s = "cells", now_s + START_NOTICE_S
                 if not has_cells:
-                    self._settled_s = self._start_s + 2 * _SETTLING_S
+                    self._settled_s = self._start_s + 3 * _SETTLING_S
 
     def _update_shares(
         self, gateways: dict[int, int], clock: tuple[bytes, float], has_cells: bool, now_s: float
@@ -167,7 +167,7 @@ class PlanSupervisor:
             self.shares, self._timebase_id = {}, timebase_id
         if all(share.is_withdrawal for share in self.shares.values()):
             self._planned_s = now_s
-        if revisions := _select_changed_trees(self.shares, shares, displaced):
+        if revisions := _select_revisions(self.shares, shares, displaced, has_cells):
             self.shares |= revisions
             self._settled_s = now_s + notice_s + _SETTLING_S
             self._retries.clear()
@@ -176,7 +176,7 @@ class PlanSupervisor:
         """Overload can silence a relay for good. One that is silent without it may be unable to retune."""
         unreported = gateways.keys() - self._table.links.keys()
         if has_cells:  # A successor's first plan must not omit the relays that only its predecessor knew.
-            return bool(unreported) and not self.shares and now_s < self._standby_end_s + _SURVEY_TIMEOUT_S
+            return bool(unreported) and not self.shares and now_s < self._standby_end_s + _TAKEOVER_TIMEOUT_S
         return bool(unreported) and (
             now_s < self._demand.idle_s + _SURVEY_TIMEOUT_S
             or len(unreported) > _UNREPORTED_SHARE_MAX * len(gateways)
@@ -197,7 +197,7 @@ class PlanSupervisor:
         """Return the plan, or the state that says why cells cannot work."""
         if self._list_unsupported_relays(now_s):
             return "unsupported", None
-        survey, previous = self._table.create_survey(now_s), self._table.get_arrangement(self.shares)
+        survey, previous = self._table.create_survey(now_s), self._table.get_arrangement(self.shares, now_s)
         counts = [self._table.links[relay].frequency_count for relay in survey.relay_levels_db]
         frequency_count = min([FREQUENCY_COUNT_MAX, *counts])
         plan = yield from compute_plan(
@@ -278,26 +278,32 @@ class PlanSupervisor:
         return {get_call_sign(relay): cell | {"advice": advice.get(relay)} for relay, cell in cells.items()}
 
 
-def _select_changed_trees(
-    shares: dict[int, RelayPlan], revisions: dict[int, RelayPlan], displaced: set[int]
+def _select_revisions(
+    shares: dict[int, RelayPlan], revisions: dict[int, RelayPlan], displaced: set[int], has_cells: bool
 ) -> dict[int, RelayPlan]:
-    """Return the `revisions` of each tree that `shares` no longer suit. The loss of a branch is no change.
+    """Return the `revisions` for the relays that `shares` no longer suit. The loss of a child is no change.
 
-    A `displaced` relay returns to its planned parent only for a new share.
+    A `displaced` relay returns to its planned parent only for a new share. Running links keep their own
+    appointments, but a tree that has yet to start takes all of them from one plan.
     """
 
     def is_suitable(share: RelayPlan, revision: RelayPlan) -> bool:
         return (
-            (share.parent, share.frequency, share.is_withdrawal)
-            == (revision.parent, revision.frequency, revision.is_withdrawal)
-            and revision.utilization <= share.utilization + _UTILIZATION_RISE_MAX
-            and revision.period_s <= share.period_s * _PERIOD_RATIO_MAX
-            and share.version == shares[share.root].version
+            (share.parent, share.parent_frequency, share.frequency, share.is_withdrawal)
+            == (revision.parent, revision.parent_frequency, revision.frequency, revision.is_withdrawal)
+            and (has_cells or revision.utilization <= share.utilization + _UTILIZATION_CHANGE_MAX)
+            and abs(revision.path_cost - share.path_cost) <= _PATH_COST_CHANGE_MAX
+            and (has_cells or share.version == shares[share.root].version)
         )
 
-    changed_roots = {
-        revision.root
+    changed = {
+        relay
         for relay, revision in revisions.items()
         if relay not in shares or relay in displaced or not is_suitable(shares[relay], revision)
     }
-    return {relay: revision for relay, revision in revisions.items() if revision.root in changed_roots}
+    changed |= {revisions[relay].parent if has_cells else revisions[relay].root for relay in changed}
+    return {
+        relay: revision
+        for relay, revision in revisions.items()
+        if relay in changed or (not has_cells and revision.root in changed)
+    }

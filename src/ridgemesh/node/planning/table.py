@@ -19,7 +19,12 @@ from ridgemesh.node.planning.messages import (
 from ridgemesh.node.planning.reporter import TREE_REPORT_INTERVAL_S
 from ridgemesh.radio.access.cells.plan import RelayPlan
 from ridgemesh.radio.planning.planner import Arrangement
-from ridgemesh.radio.planning.survey import Survey, estimate_handheld_levels
+from ridgemesh.radio.planning.survey import (
+    CellMeasurements,
+    Survey,
+    estimate_handheld_levels,
+    number_handhelds,
+)
 
 _ABSENCE_TIMEOUT_S = 3.5 * TREE_REPORT_INTERVAL_S
 _COUNT_RETENTION = 0.95  # At each report. After a restart, a gateway needs minutes to learn its handhelds.
@@ -166,10 +171,16 @@ class SurveyTable:
             parent = self.links[relay].parent
             if parent in levels_db[relay]:
                 levels_db[parent].setdefault(relay, levels_db[relay][parent])
+        sizes = self.estimate_cell_sizes(gateways)
+        utilizations = {relay: u for relay in gateways if (u := self.links[relay].utilization) is not None}
+        measurements = CellMeasurements(
+            sum(self.list_loads_per_hour(now_s)), number_handhelds(sizes), utilizations
+        )
         return Survey(
             roots=frozenset(relay for relay, gateway in gateways.items() if relay == gateway),
             relay_levels_db=levels_db,
-            handheld_levels_db=estimate_handheld_levels(levels_db, self.estimate_cell_sizes(gateways)),
+            handheld_levels_db=estimate_handheld_levels(levels_db, sizes),
+            measurements=measurements if self.has_cells(now_s) else None,
             failed_links=frozenset(
                 frozenset(ends) for ends in self._abandoned_s if self._is_link_suspect(*ends, now_s)
             ),
@@ -188,13 +199,16 @@ class SurveyTable:
     def has_cells(self, now_s: float) -> bool:
         return any(tree.links.utilization is not None for tree, _ in self._list_trees(now_s))
 
-    def get_arrangement(self, shares: Mapping[int, RelayPlan]) -> Arrangement:
-        """Return the parents and frequencies of `shares`, and for other relays those in use."""
+    def get_arrangement(self, shares: Mapping[int, RelayPlan], now_s: float) -> Arrangement:
+        """Return the parents and frequencies of `shares`, and those in use where a share has no parent."""
         frequencies = {
             relay: report.frequency for relay, report in self.links.items() if report.frequency != NO_CELL
         }
         parents = {relay: self.links[relay].parent for relay in frequencies}
+        present = self.list_gateways(now_s)
         for relay, share in shares.items():
             if not share.is_withdrawal:
-                parents[relay], frequencies[relay] = share.parent, share.frequency
+                frequencies[relay] = share.frequency
+                if share.parent in present or present.get(relay) == relay:
+                    parents[relay] = share.parent
         return Arrangement(parents, frequencies)

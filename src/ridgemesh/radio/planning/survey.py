@@ -10,6 +10,14 @@ _CELL_LEVEL_DB, _CELL_LEVEL_MIN_DB = 18.0, 8.0
 _MAST_GAIN_DB, _SPREAD_DB = 9.0, 6.0
 
 
+class CellMeasurements(NamedTuple):
+    """What running cells have shown. Their handhelds have already moved to the cells that they prefer."""
+
+    load_per_hour: float
+    cells: Mapping[int, int]  # The relay of each handheld.
+    utilizations: Mapping[int, float]  # By relay.
+
+
 class Survey(NamedTuple):
     """Keys are short addresses, and levels are margins in dB. "Relay" includes gateways."""
 
@@ -17,6 +25,7 @@ class Survey(NamedTuple):
     relay_levels_db: Levels  # By the receiving relay, then by the sending relay. Every relay is a key.
     handheld_levels_db: Levels  # By handheld, then by relay. Each level is taken for both directions.
     failed_links: frozenset[frozenset[int]] = frozenset()  # They count as the weakest possible.
+    measurements: CellMeasurements | None = None
 
     def list_links(self, relay: int) -> dict[int, float]:
         """Return the level of the worse direction to each relay with which `relay` has a two-way link."""
@@ -27,6 +36,12 @@ class Survey(NamedTuple):
             for peer, level_db in sorted(self.relay_levels_db[relay].items())
             if relay in self.relay_levels_db.get(peer, ())
         }
+
+
+def number_handhelds(handheld_counts: Mapping[int, int]) -> dict[int, int]:
+    """Return the relay of each handheld of `estimate_handheld_levels`."""
+    relays = (relay for relay, count in sorted(handheld_counts.items()) for _ in range(count))
+    return {-number: relay for number, relay in enumerate(relays, 1)}
 
 
 def estimate_handheld_levels(relay_levels_db: Levels, handheld_counts: Mapping[int, int]) -> Levels:
@@ -45,4 +60,4 @@ def estimate_handheld_levels(relay_levels_db: Levels, handheld_counts: Mapping[i
                 if (level_db := random.gauss(peer_db - _MAST_GAIN_DB, _SPREAD_DB)) >= 0
             }
             handhelds.append(levels_db | {relay: own_db})
-    return {-number: levels_db for number, levels_db in enumerate(handhelds, 1)}
+    return dict(zip(number_handhelds(handheld_counts), handhelds, strict=True))

@@ -9,7 +9,7 @@ from random import Random
 from ridgemesh.radio.access.cells.plan import CHILD_COUNT_MAX
 from ridgemesh.radio.planning.annealing import Steps, is_accepted, list_temperatures
 from ridgemesh.radio.planning.costs import PlannerSettings, estimate_attempt_count
-from ridgemesh.radio.planning.survey import Survey
+from ridgemesh.radio.planning.survey import CellMeasurements, Survey
 
 IDLE_HANDHELD_COUNT = 3  # Added to each cell's weight, because handhelds may enter an empty one.
 
@@ -19,6 +19,8 @@ _STEPS_PER_RELAY = 40  # In each round.
 _MOVES_PER_YIELD = 500
 _INITIAL_TEMPERATURE, _REVISION_TEMPERATURE = 10.0, 0.5
 _SELECTION_HYSTERESIS = 0.1
+# Of the difference between a relay's measured and predicted utilization. Reports are up to 10 minutes old.
+_CORRECTION_GAIN, _CORRECTION_MIN, _CORRECTION_MAX = 0.7, -0.03, 0.15
 
 
 @dataclass(slots=True, eq=False)
@@ -29,6 +31,7 @@ class PlannedRelay:
     children: list["PlannedRelay"] = field(default_factory=list)
     handheld_count: int = 0
     previous_parent: int = 0  # In the plan that is being revised.
+    correction: float = 0.0  # Of the utilization, for the losses and long texts that no survey shows.
     # `Forest.update_tree` derives the rest.
     subtree_handheld_count: int = 0
     work_share: float = 0.0  # The share of time that payload takes.
@@ -62,7 +65,7 @@ class Forest:
     """
 
     def __init__(self, survey: Survey, load_per_hour: float, settings: PlannerSettings) -> None:
-        self.settings = settings
+        self.settings, self._load_per_hour, self._measurements = settings, load_per_hour, survey.measurements
         self.relays: dict[int, PlannedRelay] = {}
         self._add_shortest_paths(survey)
         self.roots = [relay for relay in self.relays.values() if not relay.parent]
@@ -117,7 +120,7 @@ class Forest:
         """Return the subtree's cost. `link_cost_sum` is unweighted, from `relay` to the root."""
         settings, rate_per_s = self.settings, self.handheld_rate_per_s
         relay.subtree_handheld_count = relay.handheld_count
-        relay.work_share = relay.handheld_count * rate_per_s * settings.cell_message_s
+        relay.work_share = relay.handheld_count * rate_per_s * settings.cell_message_s + relay.correction
         relay.overhead_s = settings.cell_frame_s
         cost = relay.path_cost * (relay.handheld_count + IDLE_HANDHELD_COUNT)
         for child in relay.children:
@@ -162,6 +165,33 @@ class Forest:
                     self.move_relay(relay, self.relays[parent])
             self._update_trees()
             self.select_cells()
+        if self._measurements:
+            self._apply_measurements(self._measurements, parents)
+
+    def _apply_measurements(self, measurements: CellMeasurements, parents: Mapping[int, int]) -> None:
+        """Correct the model, so that it predicts the present cells and utilizations for `parents`."""
+        for handheld, cell in self.cells.items():
+            self.cells[handheld] = self.relays.get(measurements.cells[handheld], cell)
+            cell.handheld_count -= 1
+            self.cells[handheld].handheld_count += 1
+        self._update_trees()
+        unplanned_share = 1 - measurements.load_per_hour / max(self._load_per_hour, 1)
+        for root in self.roots:
+            tree = list(root.iterate_subtree())
+            if all(parents.get(r.address) == (r.parent.address if r.parent else 0) for r in tree):
+                for relay in (relay for relay in tree if relay.address in measurements.utilizations):
+                    error = measurements.utilizations[relay.address] - relay.utilization
+                    error += relay.work_share * unplanned_share
+                    relay.correction = min(max(_CORRECTION_GAIN * error, _CORRECTION_MIN), _CORRECTION_MAX)
+        self._update_trees()
+        for handheld, cell in self.cells.items():  # It has not moved, so it does not hear a cheaper cell.
+            costs = self._access_costs[handheld]
+            cost = self.compute_cell_price(cell) + costs[cell]
+            self._access_costs[handheld] = {
+                other: costs[other]
+                for other in costs
+                if self.compute_cell_price(other) + costs[other] >= cost
+            }
 
     def optimize(self, random: Random) -> Steps[None]:
         """Alternate simulated annealing of the parents with the handhelds' selection of cells."""
