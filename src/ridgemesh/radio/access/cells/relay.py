@@ -5,7 +5,13 @@ from typing import Any
 
 from ridgemesh.radio.access.cells.congestion import CellCongestionControl
 from ridgemesh.radio.access.cells.load import Activity
-from ridgemesh.radio.access.cells.plan import PLAN_BYTES_MAX, RelayPlan, encode_relay_plan, parse_relay_plan
+from ridgemesh.radio.access.cells.plan import (
+    PLAN_BYTES_MAX,
+    Appointment,
+    RelayPlan,
+    encode_relay_plan,
+    parse_relay_plan,
+)
 from ridgemesh.radio.access.cells.schedule import RelaySchedule
 from ridgemesh.radio.access.cells.station import Station
 from ridgemesh.radio.access.cells.switch import SEARCH_INTERVAL_MAX_S, AccessMode, SwitchingAccess
@@ -19,12 +25,14 @@ _ANNOUNCEMENT_INTERVAL_SHARE, _ANNOUNCEMENT_INTERVAL_MIN_S = (0.02, 0.25), 1.5
 _ANNOUNCEMENT_DELAY_MIN_S = 1.0
 _FIRST_ANNOUNCEMENT_DELAY_MAX_S = 1.5  # All neighbors of a relay hear its announcement at the same time.
 _LATE_START_MAX_S = 20.0  # Later, the parent has stopped its polls, so a relay must join.
+_RETUNE_NOTICE_S = 20.0  # For the handhelds, even if the share comes late.
 _PLAN_CHECK_INTERVAL_S = 5.0  # The mesh time jumps when a relay that has just started learns it.
 _REJOIN_INTERVAL_S = 200.0  # While it has a plan, but an uplink only in contention.
 _RESTART_DELAY_S = 60.0  # A root whose uplink has returned announces its cell for this long.
 _UPLINK_TIMEOUT_S = 40.0
 _ROUTE_TIMEOUT_S = 120.0  # From a change of the parent until its route must be usable.
-_JOIN_MARGIN_DB = 5.0  # Until the search has lasted `_SELECTIVE_SEARCH_S`.
+# Until the search has lasted `_SELECTIVE_SEARCH_S`. A tree near its limit has a higher price.
+_JOIN_MARGIN_DB, _JOIN_PRICE_MAX = 5.0, 2.5
 _SELECTIVE_SEARCH_S = 40.0
 _UNPLANNED_PERIOD_S = 15.0  # Until the first poll states the period.
 _UNPLANNED_PATH_COST = 1.0
@@ -44,7 +52,8 @@ class RelayCellAccess(SwitchingAccess):
         self._is_plan_due = False  # Whether the plan's `effective_s` has passed.
         self._rejoin_s = now_s
         self._restart_s = self._uplink_timeout_s = math.inf
-        self._frame_end_s = -math.inf
+        self._frame_end_s = self._earliest_change_s = -math.inf
+        self._heard_frequency_mask = 0  # Bit i is set if another relay has stated home frequency i.
         self._untimely_frame_count = 0  # -1 once a frame has ended on time.
 
     @property
@@ -99,6 +108,8 @@ class RelayCellAccess(SwitchingAccess):
             return
         self._store_plan(plan)
         self._is_plan_due = plan.is_standby and not self.is_in_cell
+        is_retuning = self.is_in_cell and plan.frequency != self._schedule.frequency
+        self._earliest_change_s = now_s + _RETUNE_NOTICE_S if is_retuning else -math.inf
         if not self._is_plan_due:
             self._restart_s = math.inf
             self._change_due_s = now_s + self._parts.context.draw_delay_s(0, _PLAN_CHECK_INTERVAL_S)
@@ -124,7 +135,7 @@ class RelayCellAccess(SwitchingAccess):
         plan, context = self.plan, self._parts.context
         assert plan is not None
         effective_s = now_s + plan.effective_s - context.clock.get_mesh_time_s(now_s)
-        start_s = self._restart_s if self._is_plan_due else effective_s
+        start_s = self._restart_s if self._is_plan_due else max(effective_s, self._earliest_change_s)
         if start_s - now_s > _ANNOUNCEMENT_LEAD_S:
             self._change_due_s = now_s + context.draw_delay_s(0, _PLAN_CHECK_INTERVAL_S)
         elif start_s > now_s:
@@ -135,11 +146,20 @@ class RelayCellAccess(SwitchingAccess):
             self._is_plan_due, self._restart_s = True, math.inf
             if plan.is_withdrawal:
                 self._enter_contention(now_s)
-            elif plan.parent and now_s > start_s + _LATE_START_MAX_S:
-                self._start_search(now_s)
+            elif self._needs_join(plan, now_s - start_s):
+                self._start_plan(plan, effective_s, now_s)
+                self._schedule.visitor.join_parent(plan.parent, plan.parent_frequency, now_s)
             else:
                 self._start_plan(plan, effective_s, now_s)
         return None
+
+    def _needs_join(self, plan: RelayPlan, lateness_s: float) -> bool:
+        """Return whether the parent may hold no appointment for this relay."""
+        if not plan.parent or self._station.router.has_own_uplink:
+            return False
+        if self.is_in_cell:
+            return plan.parent != self._schedule.visitor.parent
+        return lateness_s > _LATE_START_MAX_S or not plan.version
 
     def _announce_plan(self, plan: RelayPlan, delay_s: float, now_s: float) -> bytes | None:
         station, is_in_cell = self._station, self._mode is AccessMode.CELL
@@ -159,6 +179,8 @@ class RelayCellAccess(SwitchingAccess):
         return data
 
     def _start_plan(self, plan: RelayPlan, origin_s: float, now_s: float) -> None:
+        if plan.parent and self._station.router.has_own_uplink:
+            plan = plan._replace(parent=0, appointment=None, path_cost=0)
         if self._mode is not AccessMode.CELL:
             self._station.load.apply_plan(plan, self._schedule.cell_overhead_s, now_s)
         if (held := self.plan) and held.is_standby:
@@ -224,14 +246,29 @@ class RelayCellAccess(SwitchingAccess):
             self._set_parent(0, now_s)
         super()._start_search(now_s)
 
+    def _improvise_plan(self, parent: int, header: CellHeader | CellAnnouncement) -> RelayPlan:
+        """Return a plan of version 0, on a frequency that no neighbor is known to have."""
+        context, mask = self._parts.context, self._heard_frequency_mask
+        frequencies = [
+            index for index in range(context.parameters.frequency_count) if index != header.frequency
+        ]
+        frequency = context.random.choice(
+            [index for index in frequencies if not mask >> index & 1] or frequencies
+        )
+        return RelayPlan(
+            version=0,
+            effective_s=0,
+            frequency=self._schedule.frequency if self._schedule.has_started else frequency,
+            period_s=_UNPLANNED_PERIOD_S,
+            parent=parent,
+            parent_frequency=header.frequency,
+            appointment=Appointment(context.own_address, 0, 0),
+            path_cost=header.price + _UNPLANNED_PATH_COST,
+            is_standby=True,
+        )
+
     def _join_parent(self, parent: int, header: CellHeader, now_s: float) -> None:
-        """A relay without a plan takes any other frequency than that of `parent`."""
-        context, plan = self._parts.context, self._get_due_plan()
-        if plan is None:
-            count = context.parameters.frequency_count
-            frequency = (header.frequency + context.random.randrange(1, count)) % count
-            frequency = self._schedule.frequency if self._schedule.has_started else frequency
-            plan = RelayPlan(0, 0, frequency, _UNPLANNED_PERIOD_S)
+        plan = self._get_due_plan() or self._improvise_plan(parent, header)
         if parent != plan.parent:
             children = tuple(visit for visit in plan.children if visit.child != parent)
             plan = plan._replace(
@@ -252,8 +289,11 @@ class RelayCellAccess(SwitchingAccess):
         router, visitor = self._station.router, self._schedule.visitor
         if router.has_uplink:
             self._uplink_timeout_s = now_s + _UPLINK_TIMEOUT_S
-        if visitor.parent and router.has_own_uplink:
-            self._handle_search_timer(now_s)
+        if (
+            visitor.parent and router.has_own_uplink
+        ):  # It becomes a root, and keeps its cell and its children.
+            plan = self._get_due_plan() or RelayPlan(0, 0, self._schedule.frequency, _UNPLANNED_PERIOD_S)
+            self._start_plan(plan, now_s, now_s)
         elif visitor.has_lost_parent and not visitor.has_been_polled and self._search_frequencies:
             self._failed_parent = visitor.parent
             self._set_parent(0, now_s)
@@ -271,14 +311,26 @@ class RelayCellAccess(SwitchingAccess):
         self, frame: Frame, data: bytes, margin_db: float | None, now_s: float
     ) -> None:
         header = frame.header
+        if isinstance(header, CellHeader | CellAnnouncement):
+            if header.frequency >= self._parts.context.parameters.frequency_count:
+                return
+            self._heard_frequency_mask |= 1 << header.frequency
         if isinstance(header, CellHeader) and self._is_parent_candidate(frame, header, margin_db, now_s):
             self._join_parent(frame.sender, header, now_s)
         if self._mode is AccessMode.CELL:
             self._schedule.receive_frame(frame, len(data), margin_db, now_s)
         elif isinstance(header, CellAnnouncement) and not header.is_withdrawal:
-            plan = self.plan  # The whole district starts together. Later, each tree restarts with its root.
-            if plan and (plan.is_standby or plan.parent == frame.sender):
-                self.schedule_start(header.delay_s, now_s)
+            self._follow_announcement(frame.sender, header, now_s)
+
+    def _follow_announcement(self, sender: int, header: CellAnnouncement, now_s: float) -> None:
+        """The district starts together, even without shares. Later, each tree restarts with its root."""
+        plan = self.plan
+        if sender == self._parts.router.parent and (
+            plan is None or (plan.is_withdrawal and self._is_plan_due)
+        ):
+            self.install_plan(plan := self._improvise_plan(sender, header), now_s)
+        if plan and (plan.is_standby or plan.parent == sender):
+            self.schedule_start(header.delay_s, now_s)
 
     def _is_parent_candidate(
         self, frame: Frame, header: CellHeader, margin_db: float | None, now_s: float
@@ -286,12 +338,7 @@ class RelayCellAccess(SwitchingAccess):
         assert frame.advertisement is not None
         router, plan = self._station.router, self._get_due_plan()
         is_usable = frame.advertisement.has_uplink and frame.sender != self._failed_parent
-        if (
-            self._mode is AccessMode.CELL
-            or not is_usable
-            or router.has_own_uplink
-            or header.frequency >= self._parts.context.parameters.frequency_count
-        ):
+        if self._mode is AccessMode.CELL or not is_usable or router.has_own_uplink:
             return False
         if plan and frame.sender == plan.parent:
             return True
@@ -300,7 +347,8 @@ class RelayCellAccess(SwitchingAccess):
         if router.tree.find_path(frame.sender):  # A relay below this one has not noticed the loss yet.
             return False
         is_selective = now_s < self._search_start_s + _SELECTIVE_SEARCH_S
-        return margin_db is None or margin_db >= _JOIN_MARGIN_DB or not is_selective
+        is_good = (margin_db is None or margin_db >= _JOIN_MARGIN_DB) and header.price <= _JOIN_PRICE_MAX
+        return is_good or not is_selective
 
     def get_status(self, now_s: float) -> dict[str, Any]:
         status, load = super().get_status(now_s), self._station.load

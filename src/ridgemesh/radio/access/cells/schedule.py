@@ -55,7 +55,7 @@ class RelaySchedule:
         is_running = self.has_started and now_s < self._cell.sent_s + _LINK_LIFETIME_S
         kept_children = {visit.child for visit in plan.children}
         if plan.version == self._version:  # The relay has only found another parent, or its uplink.
-            kept_children = {child.address for child in self._children}
+            kept_children = {child.address for child in self._children} - {plan.parent}
         self._children.apply_plan(plan, kept_children if is_running else set(), origin_s, now_s)
         self.visitor.apply_plan(plan, is_running and plan.parent == self.visitor.parent, origin_s, now_s)
         self.frequency, self.has_started, self._announcement = plan.frequency, True, None

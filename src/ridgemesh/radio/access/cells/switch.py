@@ -39,6 +39,7 @@ SEARCH_INTERVAL_MAX_S = 1200.0
 _SEARCH_INTERVAL_GROWTH = 4
 _SILENT_INTERVAL_COUNT = 2.2  # Of the intervals that a parent in contention advertises.
 _MISS_COUNT_MAX = 4
+_FIRST_SEARCH_DELAY_S = 12.0, 16.0  # After a boot, if nobody contends on frequency 0.
 _JOIN_S = 180.0  # After its boot, a node that hears a relay on frequency 0 waits there for a route.
 
 
@@ -91,7 +92,8 @@ class SwitchingAccess(ABC):
         self._search_interval_s, self._search_end_s = 0.0, now_s
         self._contention_start_s = now_s  # Frames from before then may have come from a cell.
         self._join_end_s = now_s + _JOIN_S
-        self._schedule_search(now_s)
+        self._has_heard_contention = False
+        self._search_due_s = now_s + parts.context.draw_delay_s(*_FIRST_SEARCH_DELAY_S)
 
     def _set_mode(self, mode: AccessMode) -> None:
         self._mode, self._congestion.is_in_cell = mode, mode not in _CONTENDING_MODES
@@ -158,6 +160,11 @@ class SwitchingAccess(ABC):
             self._search_due_s = min(
                 now_s + _SOLICITATION_TIMEOUT_S, self._search_start_s + _UPDATE_TIMEOUT_S
             )
+        if self._mode is AccessMode.CONTENTION and not (
+            self._has_heard_contention or is_scheduled_frame(data)
+        ):
+            self._has_heard_contention = True
+            self._schedule_search(now_s)
         if self._mode in _CONTENDING_MODES:
             return self._contention.receive_bytes(data, margin_db, now_s)
         if is_update and not (

@@ -28,6 +28,7 @@ _QUOTA_GAIN, _QUOTA_BYTES_MIN = 1.2, 200  # Times the bytes that the last visit 
 _STAY_EXCHANGE_COUNT = 3
 _UPDATE_BYTES = 60  # The time of a request for an update, with its preamble.
 _JOIN_TIMEOUT_S = 30.0
+_GAP_WEIGHT = 4  # A request to join follows the window as often as it takes one of so many slots.
 _POLL_WAIT_MIN_S = 0.6  # A window that leaves less of the visit shows that no poll will follow.
 
 
@@ -101,8 +102,15 @@ class Visitor:
         slot_s = timing.compute_slot_s(header.slot_payload_bytes)
         if self.is_visiting and not self._is_joining and self.miss_count >= _REJOIN_MISS_COUNT:
             self._is_joining, self.needs_beacon, self._end_s = True, True, now_s + _JOIN_TIMEOUT_S
-        if self._is_joining and header.slot_count:
-            self._join_s = start_s + slot_s * self._station.context.random.randrange(header.slot_count)
+        if self._is_joining:
+            context = self._station.context
+            # A request that waits for the end of the parent's next frame precedes every answer to that frame,
+            # and so passes even if the handhelds' slots all collide.
+            index = context.random.randrange(header.slot_count + _GAP_WEIGHT)
+            gap_s = timing.turnaround_s - context.parameters.latency_s + 2 * context.parameters.sense_delay_s
+            self._join_s = (
+                start_s + slot_s * min(index, header.slot_count) + gap_s * (index >= header.slot_count)
+            )
         elif self.is_visiting and start_s + header.slot_count * slot_s + _POLL_WAIT_MIN_S > self._end_s:
             self._end_s = now_s
 
