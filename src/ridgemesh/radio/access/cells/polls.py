@@ -262,7 +262,7 @@ class Poller:
             history=(child.history | is_accepted << age) & HISTORY_MASK,
             backlog_bytes=header.backlog_bytes,
             needed_period_s=header.needed_period_s,
-            limit_bytes=min(child.limit_bytes + _GROWTH_BYTES, BACKLOG_BYTES_MAX),
+            limit_bytes=min(child.limit_bytes + _GROWTH_BYTES * (not lost), BACKLOG_BYTES_MAX),
             miss_count=0,
         )
         if not age and child.address == self.child and self._awaits_response:
