@@ -2,7 +2,7 @@
 
 import math
 from collections import defaultdict
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Set
 from random import Random
 from typing import NamedTuple
 
@@ -50,8 +50,11 @@ def _iterate_flows(forest: Forest) -> Iterator[_Flow]:
             yield _Flow(owner, owner, address, weight, duty)
 
 
-def compute_conflicts(survey: Survey, forest: Forest) -> Steps[Conflicts]:
-    """Return the expected loss, in handhelds, if two relays have the same home frequency."""
+def compute_conflicts(survey: Survey, forest: Forest, aligned: Set[int]) -> Steps[Conflicts]:
+    """Return the expected loss, in handhelds, if two relays have the same home frequency.
+
+    The `aligned` relays transmit their cell frames while none of them listens to its handhelds.
+    """
     levels_db = {relay: dict(levels) for relay, levels in survey.relay_levels_db.items()}  # By receiver.
     for handheld in forest.cells:
         levels_db[handheld] = dict(survey.handheld_levels_db[handheld])
@@ -66,10 +69,11 @@ def compute_conflicts(survey: Survey, forest: Forest) -> Steps[Conflicts]:
         if index % _FLOWS_PER_YIELD == 0:
             yield
         signal_db = levels_db[victim.receiver][victim.sender]
+        is_protected = victim.receiver == victim.owner and victim.owner in aligned
         for sender, level_db in sorted(levels_db[victim.receiver].items()):
             loss = victim.weight / (1 + math.exp((signal_db - level_db - _CAPTURE_DB) / _CAPTURE_SCALE_DB))
             for owner, duty in duties[sender].items():
-                if owner != victim.owner:
+                if owner != victim.owner and not (is_protected and sender == owner and owner in aligned):
                     conflicts[owner][victim.owner] += loss * duty
                     conflicts[victim.owner][owner] += loss * duty
     # Handhelds move, so relays within two hops conflict even if they have no handheld in common.

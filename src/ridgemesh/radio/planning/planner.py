@@ -8,6 +8,7 @@ from ridgemesh.core.errors import InputError
 from ridgemesh.core.ports import FREQUENCY_COUNT_MAX
 from ridgemesh.radio.access.cells.plan import RelayPlan, encode_relay_plan, parse_relay_plan
 from ridgemesh.radio.access.cells.switch import FREQUENCY_COUNT_MIN
+from ridgemesh.radio.planning import density
 from ridgemesh.radio.planning.annealing import Steps, run_steps
 from ridgemesh.radio.planning.appointments import choose_period_s, compute_utilization, iterate_appointments
 from ridgemesh.radio.planning.costs import PlannerSettings
@@ -57,11 +58,15 @@ def compute_plan(
 ) -> Steps[CellPlan]:
     """With `previous`, change a parent or a frequency only for a gain that outweighs the disruption."""
     check_frequency_count(frequency_count)
-    forest = Forest(survey, load_per_hour, settings)
+    is_dense = density.is_dense(survey)
+    forest = Forest(survey, load_per_hour, density.create_dense_settings(settings) if is_dense else settings)
     if previous:
         forest.restore_parents(previous.parents)
     yield from forest.optimize(random)
-    conflicts = yield from compute_conflicts(survey, forest)
+    leaves = density.list_leaves(forest) if is_dense else set()
+    conflicts = yield from compute_conflicts(
+        density.add_unreported_links(survey) if is_dense else survey, forest, leaves
+    )
     frequencies = yield from assign_frequencies(
         forest, conflicts, frequency_count, previous.frequencies if previous else {}, random
     )
@@ -70,6 +75,8 @@ def compute_plan(
         period_s = choose_period_s(forest, root, load_per_hour, random)
         template = RelayPlan(version, effective_s, 0, period_s, root=root.address)
         shares |= _create_tree_shares(survey, forest, frequencies, template, random)
+    for relay in density.select_aligned_relays(leaves, frequencies):
+        shares[relay] = shares[relay]._replace(is_aligned=True)
     cells = {handheld: cell.address for handheld, cell in forest.cells.items()}
     return CellPlan(shares, cells, sum_conflicts(conflicts, frequencies) / max(len(cells), 1))
 

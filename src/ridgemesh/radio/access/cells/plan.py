@@ -13,7 +13,7 @@ CHILD_COUNT_MAX = 8
 _HEADER = struct.Struct(">HIHHHHBBBBH")
 _APPOINTMENT = struct.Struct(">HBB")  # child, offset, deadline
 _PERIOD_STEPS_PER_S = 100
-_STANDBY_FLAG = 0x8000  # In the period.
+_STANDBY_FLAG, _ALIGNED_FLAG = 0x8000, 0x4000  # In the period.
 _STEPS_PER_PERIOD = 256
 _COST_STEPS, _UTILIZATION_STEPS = 16, 128
 
@@ -47,6 +47,7 @@ class RelayPlan(NamedTuple):
     utilization: float = 0.0  # Expected share of time in visits, polls and cell payload.
     neighbor_frequency_mask: int = 0  # Bit i is set if an audible relay has home frequency i.
     is_standby: bool = False  # A relay in contention stays there until it is told to start its cell.
+    is_aligned: bool = False  # Its cell frames start together with those of other relays on its frequency.
 
     @property
     def is_withdrawal(self) -> bool:
@@ -64,7 +65,9 @@ def encode_relay_plan(plan: RelayPlan) -> bytes:
     header = _HEADER.pack(
         plan.version,
         round(plan.effective_s),
-        round(plan.period_s * _PERIOD_STEPS_PER_S) | _STANDBY_FLAG * plan.is_standby,
+        round(plan.period_s * _PERIOD_STEPS_PER_S)
+        | _STANDBY_FLAG * plan.is_standby
+        | _ALIGNED_FLAG * plan.is_aligned,
         plan.parent,
         plan.backup_parent,
         plan.root,
@@ -87,6 +90,7 @@ def parse_relay_plan(data: bytes) -> RelayPlan:
             _HEADER.unpack_from(data)
         )
         is_standby, period = divmod(period, _STANDBY_FLAG)
+        is_aligned, period = divmod(period, _ALIGNED_FLAG)
         step_s = period / _PERIOD_STEPS_PER_S / _STEPS_PER_PERIOD
         appointments = [
             Appointment(child, offset * step_s, deadline * step_s)
@@ -114,4 +118,5 @@ def parse_relay_plan(data: bytes) -> RelayPlan:
         utilization=utilization / _UTILIZATION_STEPS,
         neighbor_frequency_mask=mask,
         is_standby=bool(is_standby),
+        is_aligned=bool(is_aligned),
     )

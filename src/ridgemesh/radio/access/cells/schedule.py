@@ -2,6 +2,7 @@
 
 import math
 
+from ridgemesh.radio.access.cells.alignment import find_step
 from ridgemesh.radio.access.cells.children import ChildTable
 from ridgemesh.radio.access.cells.early_copies import list_due_emergencies, send_early_copy
 from ridgemesh.radio.access.cells.packets import fill_frame
@@ -44,7 +45,7 @@ class RelaySchedule:
         self.visitor = Visitor(station)
         self.frequency = self._update_id = self._version = 0
         self._emergency_due_s = math.inf  # When a new emergency may interrupt the random access slots.
-        self.has_started = False
+        self.has_started = self._is_aligned = False
         self._announcement: CellAnnouncement | None = None  # It precedes the next cell frame.
         self._announced_s = 0.0
         self._idle_end_s = self._long_window_s = self._unscheduled_s = self._period_updated_s = -math.inf
@@ -61,6 +62,7 @@ class RelaySchedule:
         self.frequency, self.has_started, self._announcement = plan.frequency, True, None
         self._version, self._poller.child = plan.version, 0
         self._idle_end_s = self._cell.sent_s = self._period_updated_s = now_s
+        self._is_aligned = plan.is_aligned
         tree, own_address = self._station.router.tree, self._station.context.own_address
         for child in tree.list_children(own_address):
             if not self._children.has_child(child):
@@ -145,13 +147,20 @@ class RelaySchedule:
         ):
             limit_s = now_s + _FORCED_WINDOW_S
         limit_s = min(limit_s, departure_s, now_s + _AVAILABLE_MAX_S)
+        if is_aligned := self._is_aligned and not child:  # Polls for an orphan would disturb the grid anyway.
+            start_s, end_s = find_step(station.timing, station.context.clock.get_mesh_time_s(now_s))
+            if start_s:
+                self._idle_end_s = min(now_s + start_s, departure_s)
+                station.load.record_work(self._idle_end_s - now_s, now_s)
+                return None
+            limit_s = min(limit_s, now_s + end_s)
         if limit_s >= now_s + _FORCED_WINDOW_S:
             self._long_window_s = now_s
-        if limit_s - now_s >= self.cell_overhead_s + WINDOW_MIN_S:
+        if limit_s - now_s >= self.cell_overhead_s + WINDOW_MIN_S * (1 + is_aligned):
             if data := self._send_unscheduled_frame(entries, limit_s, now_s):
                 return data
             data, has_beacon = cell.send_frame(
-                cell_entries, self.frequency, station.is_full(entries), limit_s, now_s
+                cell_entries, self.frequency, station.is_full(entries), is_aligned, limit_s, now_s
             )
             if has_beacon:
                 self._children.request_beacons()

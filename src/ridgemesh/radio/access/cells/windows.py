@@ -1,19 +1,18 @@
 """A relay's cell: each cell frame has the downward packets, and opens a window of slots for the handhelds."""
 
 import math
-from collections.abc import Iterable
 from typing import NamedTuple
 
 from ridgemesh.core.radio_packet import NEARBY_ADDRESS
+from ridgemesh.radio.access.cells.alignment import AlignedBudget
+from ridgemesh.radio.access.cells.budget import FrameBudget
 from ridgemesh.radio.access.cells.load import Activity
 from ridgemesh.radio.access.cells.packets import Candidate, estimate_answer_bytes, measure_bytes
-from ridgemesh.radio.access.cells.requests import GrantRequest, RequestQueue
+from ridgemesh.radio.access.cells.requests import RequestQueue
 from ridgemesh.radio.access.cells.station import Station, measure_beacon_bytes
 from ridgemesh.radio.access.cells.timing import (
     CELL_HEADER_BYTES,
-    SLOT_HEADER_BYTES,
     STANDING_DELAY_S,
-    SlotTiming,
 )
 from ridgemesh.radio.link.layer import needs_ack
 from ridgemesh.radio.link.queue import REPEATED_FLAG, EntryState, QueueEntry, compute_age_s
@@ -21,8 +20,6 @@ from ridgemesh.radio.tables import AddressTable
 from ridgemesh.radio.wire.cell_headers import (
     CELL_SEQUENCE_MODULUS,
     GRANT_BYTES,
-    GRANT_BYTES_MAX,
-    GRANT_COUNT_MAX,
     SLOT_COUNT_MAX,
     SLOT_PAYLOAD_BYTES,
     SLOT_SEQUENCE_MODULUS,
@@ -75,44 +72,6 @@ def measure_packet_wait_s(entries: list[QueueEntry], now_s: float) -> float:
     return max((compute_age_s(e.queued_stamp, now_s) for e in entries if not e.attempt_count), default=0.0)
 
 
-class _FrameBudget:
-    """Collects the packets and grants of a cell frame while the frame and their slots fit `available_s`."""
-
-    def __init__(self, timing: SlotTiming, size_bytes: int, available_s: float) -> None:
-        self._timing, self.available_s = timing, available_s
-        self.size_bytes, self.granted_s = size_bytes, 0.0
-        self.grants: dict[int, int] = {}
-        self.requesters: set[int] = set()
-
-    def add_requests(self, requests: Iterable[GrantRequest]) -> None:
-        for address, payload_bytes, *_ in requests:
-            if address not in self.requesters and self.add_item(0, [address], payload_bytes):
-                self.requesters.add(address)
-
-    def add_item(self, size_bytes: int, handhelds: list[int], grant_bytes: int) -> bool:
-        """Add `size_bytes`, and `grant_bytes` to the one slot of each of `handhelds`, or return False."""
-        grants, granted_s, compute_slot_s = {}, self.granted_s, self._timing.compute_slot_s
-        grant_bytes_max = min(GRANT_BYTES_MAX, self._timing.frame_bytes_max - SLOT_HEADER_BYTES)
-        for handheld in handhelds:
-            previous_bytes = self.grants.get(handheld)
-            grants[handheld] = min((previous_bytes or 0) + grant_bytes, grant_bytes_max)
-            granted_s += compute_slot_s(grants[handheld])
-            if previous_bytes is None:
-                size_bytes += GRANT_BYTES
-            else:
-                granted_s -= compute_slot_s(previous_bytes)
-        size_bytes += self.size_bytes
-        if (
-            size_bytes > self._timing.frame_bytes_max
-            or len(self.grants | grants) > GRANT_COUNT_MAX
-            or self._timing.get_airtime_s(size_bytes) + granted_s > self.available_s
-        ):
-            return False
-        self.size_bytes, self.granted_s = size_bytes, granted_s
-        self.grants |= grants
-        return True
-
-
 class CellServer:
     """The last cell frame was written at `sent_s`, and its window ends at `window_end_s`."""
 
@@ -163,7 +122,13 @@ class CellServer:
             )
 
     def send_frame(
-        self, entries: list[QueueEntry], frequency: int, is_full: bool, limit_s: float, now_s: float
+        self,
+        entries: list[QueueEntry],
+        frequency: int,
+        is_full: bool,
+        is_aligned: bool,
+        limit_s: float,
+        now_s: float,
     ) -> tuple[bytes, bool]:
         """Send a cell frame whose window ends by `limit_s`. Return it, and whether it has a beacon."""
         station, timing, feedback = self._station, self._station.timing, self._station.link.feedback
@@ -178,7 +143,8 @@ class CellServer:
         reserved_s = min(
             slot_count * timing.compute_slot_s(SLOT_PAYLOAD_BYTES[0]), _RESERVED_SHARE_MAX * (limit_s - now_s)
         )
-        budget = _FrameBudget(timing, size_bytes, limit_s - now_s - timing.turnaround_s)
+        budget_type = AlignedBudget if is_aligned else FrameBudget
+        budget = budget_type(timing, size_bytes, limit_s - now_s - timing.turnaround_s)
         candidates = station.list_candidates(entries, now_s)
         selected = self._fill_budget(budget, candidates, is_full, reserved_s, now_s)
         acks += self._requests.record_grants(budget.requesters, now_s)
@@ -187,9 +153,10 @@ class CellServer:
         payload_bytes = measure_bytes(selected) - (len(selected) == 1)
         size_bytes = CELL_HEADER_BYTES + measure_beacon_bytes(beacon) + payload_bytes
         size_bytes += measure_feedback_bytes(len(acks), len(indications)) + GRANT_BYTES * len(budget.grants)
-        is_idle = not (selected or budget.grants or acks)
+        size_bytes = budget.finish_grants(size_bytes)
+        is_long = is_aligned or not (selected or budget.grants or acks)
         header = self._create_header(
-            budget, frequency, size_bytes, slot_count, is_idle, is_full, limit_s, now_s
+            budget, frequency, size_bytes, slot_count, is_long, is_full, limit_s, now_s
         )
         data = station.seal_frame(header, selected, beacon, now_s, acks, indications)
         station.modem.send_frame(data, now_s)
@@ -201,7 +168,7 @@ class CellServer:
 
     def _fill_budget(
         self,
-        budget: _FrameBudget,
+        budget: FrameBudget,
         candidates: list[Candidate],
         is_full: bool,
         reserved_s: float,
@@ -221,7 +188,7 @@ class CellServer:
         budget.add_requests(request for request in requests if request.measure_age_s(now_s) >= 0)
         return selected
 
-    def _add_packet(self, candidate: Candidate, budget: _FrameBudget) -> bool:
+    def _add_packet(self, candidate: Candidate, budget: FrameBudget) -> bool:
         """A packet that needs a confirmation brings a grant, whose use confirms it."""
         entry, packet = candidate.entry, candidate.hop.packet
         if needs_ack(entry):
@@ -240,11 +207,11 @@ class CellServer:
 
     def _create_header(
         self,
-        budget: _FrameBudget,
+        budget: FrameBudget,
         frequency: int,
         size_bytes: int,
         due_slot_count: float,
-        is_idle: bool,
+        is_long: bool,
         is_full: bool,
         limit_s: float,
         now_s: float,
@@ -257,7 +224,7 @@ class CellServer:
         elif load.utilization > _MEDIUM_UTILIZATION:
             payload_bytes = SLOT_PAYLOAD_BYTES[1]
         access_s = max(due_slot_count * timing.compute_slot_s(payload_bytes), WINDOW_MIN_S)
-        end_s = max(now_s + (_IDLE_WINDOW_S if is_idle else _WINDOW_S), start_s + access_s)
+        end_s = max(now_s + (_IDLE_WINDOW_S if is_long else _WINDOW_S), start_s + access_s)
         end_s = limit_s if limit_s - end_s < _REMAINDER_MIN_S else end_s
         while (index := SLOT_PAYLOAD_BYTES.index(payload_bytes)) and (
             due_slot_count * timing.compute_slot_s(payload_bytes) > _LARGE_SLOT_MARGIN * (end_s - start_s)
