@@ -1,7 +1,9 @@
 """Banners for a revocation and a forked roster, in districts made by the provisioning commands."""
 
+import time
 from contextlib import ExitStack
 from pathlib import Path
+from unittest.mock import Mock
 
 import pytest
 from playwright.sync_api import expect
@@ -89,6 +91,18 @@ def test_revoked_coordinator_says_so(open_console, device):
         run_line("district revoke d east")
         run_line("publish d/district.update -n d/nodes/west")
         expect(page.locator("#link-state")).to_have_text("Revoked")
+
+
+def test_expired_guest_does_not_say_connected(open_console, monkeypatch):
+    Path("guests.csv").write_text("call sign,role\nGuest,handheld\n")
+    with monkeypatch.context() as patch:
+        patch.setenv("RIDGEMESH_CERTIFICATES", "1")
+        patch.setattr(time, "time", Mock(return_value=time.time() - 7200))
+        run_line("district add d guests.csv --hours 1")
+    with run_directory("guest") as guest:
+        page = open_console(guest, PHONE)
+        expect(page.locator("#link-state")).to_have_text("Expired")
+        expect(page.locator("#warnings")).to_contain_text("Nobody receives its messages or its SOS")
 
 
 def test_forked_roster_is_a_banner(open_console, device):

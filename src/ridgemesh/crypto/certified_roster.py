@@ -225,7 +225,7 @@ class CertifiedRoster(Roster):
         return None if member is None or member.is_revoked else member
 
     def find_record(self, address: bytes) -> Member | None:
-        """Of several certificates for one key, a valid one comes first, and then the authority's."""
+        """Of several certificates for one key, prefer a valid one, and then the one that lasts longest."""
         if member := super().find_record(address):
             return member
         candidates = []
@@ -234,7 +234,7 @@ class CertifiedRoster(Roster):
             member = (
                 member._replace(is_revoked=True) if is_archived else self.read_record(member.short_address)
             )
-            candidates.append((member.is_revoked, certificate.delegation is not None, member))
+            candidates.append((member.is_revoked, -certificate.expiry_s, member))
         return min(candidates)[-1] if candidates else None
 
     def is_revoked(self, address: bytes) -> bool:

@@ -129,6 +129,8 @@ async function refreshState() {
 
 function describeLink({ custody, daemon, radio, membership }) {
   if (membership?.is_revoked) return ["danger", "Revoked"];
+  if (membership?.admission?.text)
+    return ["danger", membership.admission.state === "expired" ? "Expired" : "Not admitted"];
   if (!radio) return daemon.is_hub_connected ? ["success", "Connected"] : ["danger", "No hub"];
   if (!daemon.is_modem_connected) return ["danger", "No radio"];
   if (radio.has_uplink && radio.lacks_command) return ["warning", "No coordinator"];
