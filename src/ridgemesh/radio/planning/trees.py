@@ -20,7 +20,7 @@ _MOVES_PER_YIELD = 500
 _INITIAL_TEMPERATURE, _REVISION_TEMPERATURE = 10.0, 0.5
 _SELECTION_HYSTERESIS = 0.1
 # Of the difference between a relay's measured and predicted utilization. Reports are up to 10 minutes old.
-_CORRECTION_GAIN, _CORRECTION_MIN, _CORRECTION_MAX = 0.7, -0.03, 0.15
+_CORRECTION_GAIN, _CORRECTION_MAX = 0.7, 0.15
 
 
 @dataclass(slots=True, eq=False)
@@ -182,7 +182,7 @@ class Forest:
                 for relay in (relay for relay in tree if relay.address in measurements.utilizations):
                     error = measurements.utilizations[relay.address] - relay.utilization
                     error += relay.work_share * unplanned_share
-                    relay.correction = min(max(_CORRECTION_GAIN * error, _CORRECTION_MIN), _CORRECTION_MAX)
+                    relay.correction = min(max(_CORRECTION_GAIN * error, 0), _CORRECTION_MAX)
         self._update_trees()
         for handheld, cell in self.cells.items():  # It has not moved, so it does not hear a cheaper cell.
             costs = self._access_costs[handheld]
