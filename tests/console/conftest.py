@@ -1,9 +1,5 @@
 """A cluster of node processes on the modelled radio, and Chromium pages signed in to its consoles."""
 
-import asyncio
-import queue
-import threading
-from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from unittest.mock import patch
 
@@ -19,14 +15,11 @@ from support.processes import (
     start_command,
     wait_until,
 )
+from support.threaded_cluster import open_threaded_cluster
 
 from ridgemesh.crypto.roster import create_member
 from ridgemesh.daemon.client import NodeClient
 from ridgemesh.node.config import TcpAddress
-from ridgemesh.testbed.cluster.run import open_cluster
-from ridgemesh.testbed.scenario.generator import DEFAULT_SETTINGS
-from ridgemesh.testbed.scenario.model import parse_scenario
-from ridgemesh.testbed.scenario.schema import FORMAT_VERSION
 
 TEAMS = {"Ridge 1": "Ridge", "Ridge 2": "Ridge", "Gully 1": "Gully", "Dog 1": "Dog unit"}
 UNREACHABLE_CALL_SIGN = "Ridge 2"
@@ -45,35 +38,11 @@ def create_team_member(*arguments, call_sign):
 
 @pytest.fixture(scope="session")
 def cluster():
-    scenario = parse_scenario(
-        DEFAULT_SETTINGS
-        | {
-            "format": FORMAT_VERSION,
-            "seed": 1,
-            "warmup_s": 0,
-            "duration_s": 10**6,
-            "drain_s": 0,
-            "events": [],
-        }
-        | {"nodes": [{"name": name, "role": role} for name, role in ROLES.items()]}
-        | {"links": [(name, "North", 25, 0) for name in TEAMS if name != UNREACHABLE_CALL_SIGN]}
-    )
-    started_clusters, stop_requested = queue.Queue(), threading.Event()
-
-    async def run_cluster():
-        async with open_cluster(scenario) as cluster:
-            started_clusters.put(cluster)
-            await asyncio.to_thread(stop_requested.wait)
-
-    with ThreadPoolExecutor(1) as executor, ExitStack() as cleanup:
-        with patch(
-            "ridgemesh.testbed.scenario.district.create_member", create_team_member
-        ):  # Scenarios have no teams.
-            cleanup.callback(executor.submit(asyncio.run, run_cluster()).result)
-            cleanup.callback(stop_requested.set)
-            cluster = started_clusters.get(timeout=TIMEOUT_S)
-        for client in cluster.clients.values():
-            wait_until(client.is_running)
+    links = [(name, "North", 25, 0) for name in TEAMS if name != UNREACHABLE_CALL_SIGN]
+    with ExitStack() as resources:
+        # Scenarios have no teams.
+        with patch("ridgemesh.testbed.scenario.district.create_member", create_team_member):
+            cluster, _ = resources.enter_context(open_threaded_cluster(ROLES, links))
         yield cluster
 
 

@@ -12,6 +12,7 @@ from support.canyon import (
     submit_message,
     wait_for_delivery,
 )
+from support.membership import revoke_node
 from support.simulation import call_node, create_chain
 
 from ridgemesh.custody.own_bundles import COPY_COUNTS
@@ -203,3 +204,20 @@ def test_messages_pass_through_two_handhelds_to_a_cell():
     wait_for_delivery(simulation, hidden, submit_message(simulation, hidden, "sos"), 240)
     wait_for_delivery(simulation, coordinator, coordinator.send_text(hidden.address, "Hold position"), 240)
     simulation.assert_promises_kept()
+
+
+@pytest.mark.slow
+def test_revoked_forwarder_is_replaced():
+    simulation = create_canyon(extra_links=create_chain("relay0", "handheld2"))
+    revoked, hidden, honest = simulation.handhelds
+    move_node(simulation, honest, simulation.relays[0], hidden)
+    revoke_node(simulation, revoked)
+    simulation.advance_time(900)
+    move_node(simulation, honest, hidden, revoked)
+    submit_message(simulation, hidden, to="command", text="Found a boot")
+    simulation.advance_time(600)
+    assert honest.get_node_status()["custody"]["held"] == 1
+    move_node(simulation, honest, simulation.relays[0], hidden)
+    simulation.wait_until(simulation.coordinators[0].list_inbox_contents, 300)
+    wait_for_delivery(simulation, hidden, submit_message(simulation, hidden, "sos"), 300)
+    assert hidden.get_node_status()["custody"]["through"] == honest.name

@@ -15,7 +15,7 @@ from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.core.ports import Flash, RadioParameters
 from ridgemesh.core.radio_packet import NEARBY_ADDRESS, UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.crypto.roster import Role, Roster
-from ridgemesh.custody.bundle import Bundle, is_bundle_valid, parse_bundle
+from ridgemesh.custody.bundle import Bundle, has_member_endpoints, is_bundle_valid, parse_bundle
 from ridgemesh.custody.discovery import Demand, Discovery
 from ridgemesh.custody.neighbors import FAILURE_COUNT_MAX, HANDHELD_HOP_COUNT_MAX, NeighborLinks, PeerNeighbor
 from ridgemesh.custody.own_bundles import COPY_COUNTS, OwnBundle, OwnBundles
@@ -133,7 +133,9 @@ class HandheldCustody:
         return {
             "through": get_call_sign(upstreams[0].address) if upstreams else None,
             "held": len(entries),
-            "unconfirmed_emergencies": sorted({get_call_sign(entry.source) or "" for entry in emergencies}),
+            "unconfirmed_emergencies": sorted(
+                {get_call_sign(entry.source) or "a new member" for entry in emergencies}
+            ),
             "airtime_s": round(self._links.airtime_s, 1),
             "storage_errors": self.store.error_count,
         }
@@ -180,7 +182,8 @@ class HandheldCustody:
                     neighbor.registered_s = now_s
                 links.finish_request()  # After a bundle, the offer brings the neighbor's new token.
             case PeerType.OFFER:
-                neighbor.registered_s = -math.inf  # It may have restarted.
+                if now_s > neighbor.registered_s + _RETRY_INTERVAL_S:  # It may have restarted.
+                    neighbor.registered_s = -math.inf
                 neighbor.is_dependent = False
                 if neighbor.hop_count < HANDHELD_HOP_COUNT_MAX:
                     self._retry_elsewhere(sender, now_s)
@@ -217,10 +220,14 @@ class HandheldCustody:
         """Return the receipt, or None if the proof that this handheld sends next replaces it."""
         store, roster = self.store, self._roster
         refusal = Receipt(CustodyStatus.FULL, bundle.key)
-        if not is_bundle_valid(bundle, roster) or bundle.source == self._address:
+        # This handheld may lack the certificate of a signer. It then passes the proof on, and ignores it.
+        is_valid, is_unknown = is_bundle_valid(bundle, roster), roster.get_member(bundle.source) is None
+        is_plausible = is_unknown and has_member_endpoints(bundle.source, bundle.destination, roster)
+        if not (is_valid or is_plausible) or bundle.source == self._address:
             return refusal
         if bundle.is_proof:
-            self._apply_proof(bundle, now_s)
+            if is_valid:
+                self._apply_proof(bundle, now_s)
             if bundle.destination == self._address:
                 return Receipt(CustodyStatus.FORWARDED, bundle.key)
         elif bundle.destination == self._address:

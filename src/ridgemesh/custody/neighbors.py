@@ -29,11 +29,13 @@ _TOKEN_COUNT = 3
 _POLL_INTERVAL_S = 0.3
 _QUEUE_TIMEOUT_S = 60.0
 _ANSWER_TIMEOUT_RANGE_S = 6.0, 9.0
+_VISIT_TIMEOUT_RANGE_S = 2.8, 3.2  # With an intermittent end. No gap or silence delays the answer there.
+_VISIT_FAILURE_WEIGHT = 0.5  # Such a request often meets another, or the end of the visit.
 _BACKOFF_S, _BACKOFF_MAX_S = 1.5, 120.0
 _CROWD_MEMORY_S = 900.0
 _REPLY_COUNT_MAX = 32
-_INVITATION_INTERVAL_S, _INVITATION_TIMEOUT_S = 14.0, 60.0
-_OPENING_DELAY_S, _OPENING_S = 1.2, 1.0  # The delay is random, so that carrier sense separates the senders.
+_INVITATION_INTERVAL_S, _INVITATION_TIMEOUT_S = 8.0, 60.0
+_OPENING_DELAY_S, _OPENING_S = 1.0, 1.8  # The delay is random, so that carrier sense separates the senders.
 _OFFER_COUNT = 2  # After this many other offers of a route as good, a handheld keeps its own.
 
 
@@ -44,7 +46,7 @@ class PeerNeighbor:
     channel: int = 0
     hop_count: int = NO_ROUTE
     heard_s: float = -math.inf
-    failure_count: int = 0
+    failure_count: float = 0
     retry_s: float = -math.inf
     registered_s: float = -math.inf  # When it last confirmed this node's registration.
     verified_s: float = -math.inf  # When it last echoed a current token.
@@ -95,7 +97,7 @@ class NeighborLinks:
         self._sequence = 0
         self._sent_s = -math.inf
         self._queued_packet: Packet | None = None
-        self._is_request_queued = False
+        self._is_request_queued = self._is_visit = False
         self._poll_s = self._timeout_s = self._queue_timeout_s = math.inf
 
     @property
@@ -200,7 +202,9 @@ class NeighborLinks:
         self, neighbor: PeerNeighbor, packet: PeerPacket, key: bytes, is_emergency: bool, now_s: float
     ) -> None:
         """After an unanswered request, the neighbor may be listening on another channel."""
-        channel = None if neighbor.failure_count == FAILURE_COUNT_MAX - 1 else neighbor.channel
+        self._is_visit = self._radio.is_intermittent or neighbor.opening_s > -math.inf
+        is_last = neighbor.failure_count == FAILURE_COUNT_MAX - 1
+        channel = None if is_last and not self._is_visit else neighbor.channel
         self.request, self._is_request_queued = Request(neighbor.address, key), True
         self._transmit_packet(packet._replace(echo=neighbor.token), channel, is_emergency, now_s)
 
@@ -218,11 +222,18 @@ class NeighborLinks:
             self._queued_packet, self._sent_s = None, now_s
             if self._is_request_queued:
                 self._is_request_queued = False
-                self._timeout_s = now_s + self._random.uniform(*_ANSWER_TIMEOUT_RANGE_S) * self._time_scale
+                self._timeout_s = (
+                    now_s
+                    + self._random.uniform(
+                        *(_VISIT_TIMEOUT_RANGE_S if self._is_visit else _ANSWER_TIMEOUT_RANGE_S)
+                    )
+                    * self._time_scale
+                )
         if self.request and now_s >= self._timeout_s:
             if neighbor := self._neighbors.get(self.request.target):
                 backoff_s = min(_BACKOFF_S * 2 ** min(neighbor.failure_count, 8), _BACKOFF_MAX_S)
-                neighbor.failure_count += 1
+                backoff_s *= not self._is_visit or neighbor.failure_count >= FAILURE_COUNT_MAX - 2
+                neighbor.failure_count += _VISIT_FAILURE_WEIGHT if self._is_visit else 1
                 neighbor.retry_s = now_s + self._random.uniform(0, backoff_s) * self._time_scale
             self.finish_request()
         if due_replies := [reply for reply in self._replies if reply.due_s <= now_s]:

@@ -23,6 +23,7 @@ from ridgemesh.custody.bundle import (
     LIFETIME_S_MAX,
     Bundle,
     has_member_endpoints,
+    is_bundle_valid,
     parse_bundle,
 )
 from ridgemesh.custody.wire import CustodyStatus
@@ -197,7 +198,8 @@ class BundleStore:
         for entry in self.list_entries():
             if entry.is_proof and entry.id_prefix == message.id_prefix:
                 proof = self.read_bundle(entry, now_s)
-                if proof and proof.is_answer(message.source, message.destination, message.id_prefix, roster):
+                fields = message.source, message.destination, message.id_prefix
+                if proof and proof.is_answer(*fields, roster) and is_bundle_valid(proof, roster):
                     return entry, proof
         return None
 

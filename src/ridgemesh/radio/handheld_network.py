@@ -54,6 +54,7 @@ class HandheldNetwork(RadioNetwork):
         """Queue a `packet` for `NEARBY_ADDRESS`. `channel` is its target's listening channel, if known."""
         if isinstance(self._access, VisitingCellAccess):
             self._access.side.target_frequency = self._find_frequency(channel)
+            self._access.side.queued_s = now_s
         return self.send_packet(packet, now_s)
 
     def get_listening_channel(self, now_s: float) -> int:

@@ -17,6 +17,8 @@ from ridgemesh.messaging.delivery.member_sender import MemberSender, MemberTrans
 from ridgemesh.messaging.delivery.outbox import Outbox
 from ridgemesh.messaging.model import OutboxMessage, is_position_report
 
+# Under overload, a timeout is weak evidence that the recipient is off, and a bundle costs about two retries.
+_OVERLOAD_MEMORY_S, _OVERLOAD_TIMEOUT_COUNT = 300.0, 3
 _LIFETIME_MARGIN_S = 180.0  # Each holder rounds the lifetime down to whole minutes.
 _PROOF_LIFETIME_MIN_S = 6 * 3600.0  # A late proof is still recorded.
 
@@ -47,13 +49,15 @@ class Bundler:
     def list_pending_messages(self, now_s: float) -> list[PendingMessage]:
         roster = self._context.roster
         assert roster is not None
+        is_overloaded = self._context.network.get_overload_age_s(now_s) < _OVERLOAD_MEMORY_S
+        timeout_count_min = _OVERLOAD_TIMEOUT_COUNT if is_overloaded else 1
         return [
             PendingMessage(
                 message_id[:BUNDLE_ID_BYTES],
                 destination,
                 _classify_message(entry.message),
                 roster.get_role(destination) is Role.HANDHELD,
-                entry.timeout_count > 0 or entry.flow.timeout_count > 0,
+                max(entry.timeout_count, entry.flow.timeout_count) >= timeout_count_min,
             )
             for message_id, entry in self._outbox.entries.items()
             if isinstance(entry.transfer, MemberTransfer)

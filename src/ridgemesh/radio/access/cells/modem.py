@@ -49,12 +49,14 @@ class TunedModem:
             if not self.is_transmitting:
                 self.free_s, self._retune_s = now_s + self._retune_s, 0.0
 
-    def send_frame(self, frame: bytes, now_s: float, senses_carrier: bool = False) -> None:
-        """Transmit `frame` without a random delay."""
+    def send_frame(
+        self, frame: bytes, now_s: float, senses_carrier: bool = False, persistence: int = _PERSISTENCE_MAX
+    ) -> None:
+        """Transmit `frame`, by default without a random delay."""
         airtime_s = self._parameters.get_airtime_s(len(frame))
         self.airtime_s += airtime_s
         self.free_s, self.is_transmitting = now_s + airtime_s + _READY_TIMEOUT_S, True
-        self._apply_settings((_PERSISTENCE_MAX, self._parameters.sense_delay_s, not senses_carrier))
+        self._apply_settings((persistence, self._parameters.sense_delay_s, not senses_carrier))
         self._port.transmit_frame(frame)
 
     def finish_frame(self, now_s: float) -> None:

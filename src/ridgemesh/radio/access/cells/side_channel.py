@@ -11,7 +11,8 @@ from ridgemesh.radio.access.cells.selection import CellTable
 from ridgemesh.radio.context import RadioContext
 
 _ANSWER_WAIT_S, _PROBE_WAIT_S = 3.5, 7.0  # A visit lasts this long after its last frame.
-_CELL_VISIT_MAX_S, _CELL_STAY_MIN_S, _CELL_STAY_MAX_S = 14.0, 5.0, 15.0
+_CELL_VISIT_MAX_S, _CELL_STAY_MIN_S, _WINDOW_TIMEOUT_S = 16.0, 4.0, 12.0
+_WINDOW_REST_MIN_S = 2.5  # A visit starts in a window with this much left, so that it misses few cell frames.
 _VISIT_MAX_S, _SEARCH_STEP_S = 70.0, 8.0  # Without a route.
 _CHOICE_LIFETIME_S = 900.0  # After the last visit. Until then, other handhelds may be waiting there.
 
@@ -22,7 +23,7 @@ class SideChannel:
     def __init__(self, context: RadioContext, table: CellTable) -> None:
         self.target_frequency: int | None = None  # Of the queued packet. None stands for all.
         self.upstream_frequency: int | None = None
-        self.start_s = self.end_s = self.ended_s = -math.inf
+        self.queued_s = self.start_s = self.end_s = self.ended_s = -math.inf
         self.is_visiting = False
         self.return_frequency = 0
         self._context = context
@@ -45,11 +46,14 @@ class SideChannel:
         offset = (frequency - self._context.own_address) % self._context.parameters.frequency_count
         return cell_count, frequency == 0, offset
 
-    def get_start_s(self, has_packet: bool, has_upward_packet: bool, is_in_cell: bool) -> float:
-        """Return when the next visit may start."""
-        if is_in_cell:
-            stay_s = _CELL_STAY_MAX_S if has_upward_packet else _CELL_STAY_MIN_S
-            return self.ended_s + stay_s if has_packet else math.inf
+    def get_start_in_cell_s(self, cell_frame_s: float, window_end_s: float) -> float:
+        """Return when a visit for the queued packet may start, given the cell's latest window."""
+        allowed_s = max(self.ended_s + _CELL_STAY_MIN_S, self.queued_s)
+        start_s = max(allowed_s, cell_frame_s)
+        return start_s if start_s + _WINDOW_REST_MIN_S <= window_end_s else allowed_s + _WINDOW_TIMEOUT_S
+
+    def get_start_s(self, has_packet: bool) -> float:
+        """Return when the next visit of a handheld without a cell may start."""
         if has_packet:
             return -math.inf
         return math.inf if self.upstream_frequency is None else self.ended_s + _SEARCH_STEP_S

@@ -44,7 +44,9 @@ class BroadcastSweep:
             return -math.inf
         return min((entry.due_s for entry in self._list_entries()), default=math.inf)
 
-    def send_frame(self, now_s: float, target_frequency: int | None = None) -> bytes | None:
+    def send_frame(
+        self, now_s: float, target_frequency: int | None = None, persistence: int = 255
+    ) -> bytes | None:
         """Call this only while the modem is free. With `target_frequency`, one frame ends the sweep."""
         context, link, modem = self._parts.context, self._parts.link, self._modem
         if not self.has_started:
@@ -62,7 +64,7 @@ class BroadcastSweep:
             frame = Frame(context.own_address, [item.hop for item in selected])
             data = self._parts.transceiver.seal_frame(frame, now_s)
             modem.change_frequency(frequencies[self._sent_count % len(frequencies)], now_s)
-            modem.send_frame(data, now_s, senses_carrier=True)
+            modem.send_frame(data, now_s, senses_carrier=True, persistence=persistence)
         self._sent_count = self._sent_count + 1 if data and self._sent_count + 1 < len(frequencies) else 0
         if not self.has_started:
             link.record_attempts(

@@ -2,15 +2,16 @@
 
 import math
 
-from ridgemesh.core.radio_packet import NEARBY_ADDRESS
 from ridgemesh.radio.access.cells.congestion import CellCongestionControl
 from ridgemesh.radio.access.cells.handheld import HandheldCellAccess
 from ridgemesh.radio.access.cells.side_channel import SideChannel
 from ridgemesh.radio.access.cells.sweep import BroadcastSweep
 from ridgemesh.radio.access.cells.switch import AccessMode
 from ridgemesh.radio.access.interface import RadioParts
-from ridgemesh.radio.link.queue import EntryState
 from ridgemesh.radio.wire.frame import Frame
+
+# Handhelds that wait for the same frame to end would collide. The one with the cell has the least time.
+_CELL_PERSISTENCE, _PERSISTENCE = 255, 39
 
 
 class VisitingCellAccess(HandheldCellAccess):
@@ -18,6 +19,7 @@ class VisitingCellAccess(HandheldCellAccess):
         super().__init__(parts, congestion, now_s)
         self.side = SideChannel(parts.context, self._table)
         self._peer_sweep = BroadcastSweep(parts, self._modem, is_for_custody=True)
+        self._cell_frame_s = -math.inf
         self._is_delegating = False  # The base class repeats its steps until `get_timer` is in the future.
 
     @property
@@ -28,6 +30,8 @@ class VisitingCellAccess(HandheldCellAccess):
         frame = super().receive_bytes(data, margin_db, now_s)
         if frame and frame.is_for_nearby and self.side.is_visiting:
             self.side.extend_visit(self.is_in_cell, now_s)
+        elif frame and self._client and frame.sender == self._client.relay:
+            self._cell_frame_s = now_s
         return frame
 
     @property
@@ -47,20 +51,17 @@ class VisitingCellAccess(HandheldCellAccess):
             return math.inf
         elif self._shares_frequency:
             due_s = packet_due_s
-        elif self._mode is AccessMode.SOLICITATION or (
-            self.is_in_cell and self._client and self._client.slot_s < math.inf
-        ):
-            return math.inf
+        elif self._client and self.is_in_cell:
+            if packet_due_s == math.inf or self._client.slot_s < math.inf:
+                return math.inf
+            due_s = side.get_start_in_cell_s(self._cell_frame_s, self._client.window.end_s)
         else:
-            has_packet = packet_due_s < math.inf
-            due_s = side.get_start_s(has_packet, has_packet and self._has_upward_packet(), self.is_in_cell)
+            due_s = (
+                math.inf
+                if self._mode is AccessMode.SOLICITATION
+                else side.get_start_s(packet_due_s < math.inf)
+            )
         return due_s if due_s == math.inf else max(due_s, self._modem.free_s, self._contention_end_s)
-
-    def _has_upward_packet(self) -> bool:
-        entries = self._parts.link.queue.list_entries()
-        return any(
-            entry.state <= EntryState.SENT and entry.destination != NEARBY_ADDRESS for entry in entries
-        )
 
     def get_timer(self) -> float:
         if self._is_delegating:
@@ -86,7 +87,9 @@ class VisitingCellAccess(HandheldCellAccess):
             self._modem.change_frequency(side.get_frequency(self.is_in_cell, now_s), now_s)
         elif sweep.get_due_s() <= now_s:
             side.extend_visit(self.is_in_cell, now_s + 1)  # About when the frame ends.
-            return sweep.send_frame(now_s, side.target_frequency)
+            return sweep.send_frame(
+                now_s, side.target_frequency, _CELL_PERSISTENCE if self.is_in_cell else _PERSISTENCE
+            )
         return None
 
     def _end_visit(self, now_s: float) -> None:
