@@ -64,16 +64,17 @@ def test_only_a_handheld_address_is_carried_again_and_only_once_the_old_key_is_r
 
 def test_replayed_certificate_neither_admits_its_holder_nor_displaces_the_next():
     issuer = create_authority()
-    old = issuer.certify_member(create_applicant("Lost"))
+    old = issuer.certify_member(create_applicant("Lost"), b"o" * 96)
     old_data = issuer.roster.certificates.read_data(old.short_address)
     issuer.replace_key([old.short_address], NOW_S)
-    new = issuer.certify_member(create_applicant("Next", short_address=old.short_address))
+    new = issuer.certify_member(create_applicant("Next", short_address=old.short_address), b"n" * 96)
     for items in permutations([old_data, issuer.roster.certificates.read_data(new.short_address)]):
         roster = create_relay_roster(issuer)
         for data in *items, old_data:
             roster.store_certificate(data)
         assert roster.get_member(old.short_address) == new and roster.find_member(old.address) is None
         assert roster.find_record(old.address) == old._replace(is_revoked=True)
+        assert roster.has_proof_key(old, b"o" * 96) and not roster.has_proof_key(old, b"n" * 96)
 
 
 def test_valid_certificate_is_not_displaced_by_another_key():
@@ -113,6 +114,15 @@ def test_revoking_a_delegate_revokes_its_guests_and_those_that_it_admits_later()
     for address in delegation.first_address, delegation.last_address:
         assert roster.get_refusal(address) is RefusalCause.REVOKED
         assert roster.get_role(address) is roster.get_key_recipient(address) is None
+
+
+def test_revoked_delegate_can_fill_only_the_empty_slots_of_its_addresses():
+    issuer = create_authority()
+    delegation = create_delegation(issuer)
+    issuer.replace_key([2], NOW_S)
+    for index in range(20):
+        issuer.roster.store_certificate(sign_guest(delegation, f"Guest {index}", expiry_s=NOW_S + index))
+    assert len(issuer.roster.certificates.list_data()) == 1
 
 
 def test_delegate_cannot_issue_for_a_future_key_epoch():

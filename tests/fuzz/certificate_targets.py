@@ -101,6 +101,7 @@ class CertificateMessageTarget:
             packets.Lookup(((address, 0),)),
             packets.CallSignLookup("handheld0"),
             packets.CertificateVerdict(0, None),
+            packets.TeammateHint((address,)),
         ]
         command = remote.RemoteCommand(district.get_short_address("coordinator0"), 3, 1, bytes(8), "a = 1")
         bodies = [(channel, update) for update in sorted(updates) for channel in (0, 1)]

@@ -121,6 +121,8 @@ class CertifiedRoster(Roster):
         certificate = verify_certificate(data, self.authority_public_key)
         self._check_issuer(certificate)
         stored = parse_certificate(stored_data) if stored_data else None
+        if stored and self._is_delegate_revoked(certificate):  # It could sign enough to flush the archive.
+            return False
         is_newer = stored is None or self._is_replacement(certificate, stored)
         if stored and stored.member.address != certificate.member.address and self._has_archive:
             self.certificates.archive_certificate(stored_data if is_newer else data)
@@ -130,10 +132,8 @@ class CertifiedRoster(Roster):
 
     def check_certificate(self, certificate: Certificate, utc_s: float) -> RefusalCause | None:
         """Return why the verified `certificate` is void at the Unix time `utc_s`, if it is."""
-        get_epoch, delegation = self.statements.get_revocation_epoch, certificate.delegation
-        if get_epoch(certificate.member.short_address) > certificate.key_epoch or (
-            delegation and get_epoch(delegation.delegate) > delegation.key_epoch
-        ):
+        revocation_epoch = self.statements.get_revocation_epoch(certificate.member.short_address)
+        if revocation_epoch > certificate.key_epoch or self._is_delegate_revoked(certificate):
             return RefusalCause.REVOKED
         return RefusalCause.EXPIRED if certificate.expiry_s <= utc_s else None
 
@@ -281,6 +281,13 @@ class CertifiedRoster(Roster):
             ProofKey(short_address, certificate.proof_key) if certificate and certificate.proof_key else None
         )
 
+    def has_proof_key(self, member: Member, public_key: bytes) -> bool:
+        """The short address of `member` may have a later holder."""
+        if member.short_address <= len(self):
+            return super().has_proof_key(member, public_key)
+        certificates = self.certificates.find_certificates(member.address)
+        return bool(public_key) and any(item.proof_key == public_key for item, _ in certificates)
+
     def get_command_key(self) -> CommandKeyRecord | None:
         """Return the newest key. Only `list_command_keys` has the grants of a statement."""
         key = self.statements.get_command_key()
@@ -354,6 +361,12 @@ class CertifiedRoster(Roster):
         if short_address <= len(self):
             return 0
         return sum(address < short_address for address in self._list_certified_addresses(role))
+
+    def _is_delegate_revoked(self, certificate: Certificate) -> bool:
+        delegation = certificate.delegation
+        return bool(
+            delegation and self.statements.get_revocation_epoch(delegation.delegate) > delegation.key_epoch
+        )
 
     def _check_issuer(self, certificate: Certificate) -> None:
         member = certificate.member

@@ -238,6 +238,10 @@ class Roster:
         keys = (self.read_proof_key(match.start()) for match in matches)
         return next((key for key in keys if key.short_address == short_address), None)
 
+    def has_proof_key(self, member: Member, public_key: bytes) -> bool:
+        """Return whether `member`, which may be revoked, has signed proofs with `public_key`."""
+        return self.find_proof_key(member.short_address) == (member.short_address, public_key)
+
     def list_proof_keys(self) -> list[ProofKey]:
         return list(map(self.read_proof_key, range(self.proof_key_count)))
 

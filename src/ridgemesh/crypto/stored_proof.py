@@ -45,7 +45,7 @@ class StoredProof(NamedTuple):
         if self.scheme is ProofScheme.ED25519:
             has_key = self.public_key == member.public_key[KEY_BYTES:]
         else:
-            has_key = roster.find_proof_key(member.short_address) == (member.short_address, self.public_key)
+            has_key = roster.has_proof_key(member, self.public_key)
         return has_key and self.verify_signature()
 
     def is_bound_to(self, message_id: bytes) -> bool:

@@ -1,5 +1,7 @@
 """Members that join a running district by certificate."""
 
+from functools import partial
+
 import pytest
 from support.certificates import CertifiedDistrict
 from support.membership import LINKS, assert_text_is_delivered, list_frames
@@ -9,7 +11,11 @@ from ridgemesh.core.errors import InputError
 from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.crypto.certificate import parse_certificate, sign_certificate
 from ridgemesh.crypto.identity import KEY_BYTES
+from ridgemesh.crypto.roster import create_member
+from ridgemesh.incident.assignments import list_teammates
 from ridgemesh.incident.groups import GroupService
+from ridgemesh.incident.sos import SosService
+from ridgemesh.incident.team_changes import TeamService
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, MessageStatus
 from ridgemesh.node.certificates import gateway
 from ridgemesh.node.certificates.packets import Lookup, Presentation, encode_certificate_payload
@@ -97,6 +103,60 @@ def test_unknown_call_sign_is_fetched_for_the_next_attempt():
     district.simulation.advance_time(30)
 
     assert resolve_address("Handheld0", roster) == district.nodes["handheld0"].address
+
+
+@pytest.mark.parametrize(
+    ("has_gateway", "is_published", "timeout_s"), [(False, False, 120), (True, True, 120), (True, False, 300)]
+)
+def test_sos_of_an_unknown_member_is_shown_to_a_handheld_in_range(has_gateway, is_published, timeout_s):
+    """If the gateway lacks the certificate too, the SOS is shown after its first repetition."""
+    links = create_chain("handheld0", "handheld1") + create_chain("handheld1", "gateway0") * has_gateway
+    district = create_district(["handheld0"], links)
+    if is_published:
+        district.publish_changes()
+    node = district.start_member("handheld0")
+    call_node(node, SosService(node.node.messenger).send_alert, None)
+
+    district.simulation.wait_until(district.nodes["handheld1"].list_inbox_contents, timeout_s)
+
+
+def test_handheld_fetches_the_certificates_of_its_team_of_the_day():
+    district = create_district(["handheld0"])
+    district.publish_changes()
+    coordinator, nodes = (
+        district.nodes["coordinator0"],
+        [district.nodes[name] for name in ("handheld0", "handheld2")],
+    )
+    call_node(
+        coordinator,
+        TeamService(coordinator.node.messenger).save_team,
+        "Bravo",
+        [n.address for n in nodes],
+        "",
+    )
+
+    district.simulation.wait_until(lambda: list_teammates(nodes[1].node.messenger.context), 60)
+
+
+@pytest.mark.parametrize("is_founder_on", [False, True])
+def test_founder_learns_of_a_new_member_of_its_team_once_both_have_spoken(is_founder_on, monkeypatch):
+    create_teammate = partial(create_member, team="Alpha")
+    monkeypatch.setattr("ridgemesh.testbed.scenario.district.create_member", create_teammate)
+    district = create_district(["handheld0"], create_chain("handheld0", "gateway0", "handheld1"))
+    founder = district.nodes["handheld1"]
+    if not is_founder_on:
+        district.simulation.crash_node(founder)
+        district.simulation.crash_node(district.nodes["gateway0"], disk="empty")
+        district.start_member("gateway0")
+    district.publish_changes()
+    district.simulation.advance_time(120)
+    assert district.get_roster("handheld1").certificates.is_empty
+    node = district.start_member("handheld0")
+    wait_for_proof(district, node, send_to_command(node))
+    if not is_founder_on:
+        district.start_member("handheld1")
+
+    district.simulation.wait_until(lambda: district.get_roster("handheld1").find_member(node.address), 120)
 
 
 def test_callout_reaches_a_member_that_its_relay_does_not_know():

@@ -7,14 +7,16 @@ from ridgemesh.core.errors import InputError, MalformedPacketError, StorageError
 from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.crypto.certificate import CertificateError, parse_certificate
 from ridgemesh.crypto.certificate_store import compute_fingerprint
-from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES, Role
+from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES, Member, Role
 from ridgemesh.node.certificates.backbone_exchange import BackboneExchange
 from ridgemesh.node.certificates.packets import (
+    HINT_COUNT_MAX,
     CallSignLookup,
     CertificatePayload,
     CertificateVerdict,
     Lookup,
     Presentation,
+    TeammateHint,
     encode_certificate_payload,
     parse_certificate_payload,
 )
@@ -62,7 +64,34 @@ class CertifiedGatewayNode(CertifiedRouterNode, GatewayNode):
                 roster.certificates.get_fingerprint(address), roster.get_refusal(address)
             )
             self._send_verdict(address, verdict, False, packet.is_emergency, now_s)
-        return self._is_unadmitted(packet.source) or super()._receive_packet(packet, now_s)
+        if self._is_unadmitted(packet.source):
+            return True
+        has_entry = self.boundary.admits_member_packets
+        addresses = () if roster.certificates.is_empty else sorted({packet.source, *listed})
+        arrivals = [address for address in addresses if not has_entry(address)]
+        is_accepted = super()._receive_packet(packet, now_s)
+        for member in filter(None, map(roster.get_member, filter(has_entry, arrivals))):
+            self._hint_teammates(member, now_s)
+        return is_accepted
+
+    def _hint_teammates(self, member: Member, now_s: float) -> None:
+        """A handheld sends its team's messages and its SOS only to the teammates that it knows.
+
+        It knows the founders, and those with lower addresses were usually certified before it.
+        """
+        roster = self.updater.roster
+        team = (
+            [other.short_address for other in roster if other.team == member.team and not other.is_revoked]
+            if member.team
+            else []
+        )
+        unknown = [address for address in team if address > max(member.short_address, len(roster))]
+        hints = {member.short_address: unknown}
+        if member.short_address > len(roster):
+            hints |= {address: [member.short_address] for address in team if address < member.short_address}
+        for handheld, addresses in hints.items() if len(team) <= HINT_COUNT_MAX else ():
+            if addresses and self.radio.has_route(handheld):
+                self._send_notice(handheld, TeammateHint(tuple(addresses)), False, now_s)
 
     def answer_trace_request(self, coordinator: int, request: bytes, now_s: float) -> None:
         if not request.startswith(MARKER):
@@ -145,10 +174,17 @@ class CertifiedGatewayNode(CertifiedRouterNode, GatewayNode):
         if now_s >= self._mask_expiry_s:
             self._verdict_mask, self._mask_expiry_s = 0, now_s + VERDICT_INTERVAL_S
         bit = 1 << handheld % _MASK_ADDRESS_COUNT * 2 + is_answer
-        if not self._verdict_mask & bit and self._verdict_refill_s < now_s + BURST_S:
-            cost_s = self._send_payload(handheld, verdict, is_emergency, now_s) / VERDICT_AIRTIME_SHARE
-            self._verdict_refill_s = max(self._verdict_refill_s, now_s) + cost_s
-            self._verdict_mask |= bit if cost_s else 0
+        if not self._verdict_mask & bit and self._send_notice(handheld, verdict, is_emergency, now_s):
+            self._verdict_mask |= bit
+
+    def _send_notice(
+        self, handheld: int, payload: CertificatePayload, is_emergency: bool, now_s: float
+    ) -> bool:
+        if self._verdict_refill_s >= now_s + BURST_S:
+            return False
+        cost_s = self._send_payload(handheld, payload, is_emergency, now_s) / VERDICT_AIRTIME_SHARE
+        self._verdict_refill_s = max(self._verdict_refill_s, now_s) + cost_s
+        return cost_s > 0
 
     def _send_payload(
         self, destination: int, payload: CertificatePayload, is_emergency: bool, now_s: float

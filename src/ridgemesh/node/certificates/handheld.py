@@ -2,13 +2,16 @@
 
 import math
 from collections import OrderedDict, deque
+from collections.abc import Callable
 from contextlib import suppress
+from functools import partial
 from typing import NamedTuple
 
 from ridgemesh.core.bounded import insert_bounded
-from ridgemesh.core.errors import MalformedPacketError
-from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
+from ridgemesh.core.errors import MalformedPacketError, StorageError
+from ridgemesh.core.radio_packet import NEARBY_ADDRESS, UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.crypto.certificate import RefusalCause, parse_certificate
+from ridgemesh.incident.assignments import read_team_names
 from ridgemesh.messaging.model import COMMAND_RECIPIENT
 from ridgemesh.node.certificates.packets import (
     LOOKUP_ITEM_COUNT_MAX,
@@ -17,6 +20,7 @@ from ridgemesh.node.certificates.packets import (
     CertificateVerdict,
     Lookup,
     Presentation,
+    TeammateHint,
     encode_certificate_payload,
     parse_certificate_payload,
 )
@@ -58,6 +62,7 @@ class CertifiedHandheldNode(HandheldNode):
         self._lookup_allowed_s = self._presentation_allowed_s = now_s
         self._presentation_gap_s = PRESENTATION_GAP_MIN_S
         super().__init__(context, now_s)
+        self._fetch_members(partial(read_team_names, self.messenger.context), now_s)
 
     def receive_radio_frame(self, frame: bytes, margin_db: float | None, now_s: float) -> None:
         distributor = self._radio_updates
@@ -113,10 +118,21 @@ class CertifiedHandheldNode(HandheldNode):
             self.updater.refusal = None
             if roster.get_refusal(self._short_address) is RefusalCause.EXPIRED:  # It has been renewed.
                 self._add_lookups({self._short_address}, now_s)
+        if packet.kind is PacketKind.MESSAGE:
+            self._fetch_members(partial(read_team_names, self.messenger.context), now_s)
         aggregate = parse_aggregate_proof(packet)
         if addresses and not (aggregate and all(s.handheld != self._short_address for s in aggregate.shares)):
             self._held_packets.append((packet, addresses, now_s))
+            is_gateway_useless = packet.source in self._lookups or not self.radio.has_uplink
+            if packet.destination == NEARBY_ADDRESS and packet.source in addresses and is_gateway_useless:
+                self._radio_updates.fetch_certificate(packet.source, now_s)
             self._add_lookups(addresses, now_s)
+
+    def _fetch_members(self, read_members: Callable[[], object], now_s: float) -> None:
+        """Look up each member that `read_members` asks the roster for in vain."""
+        with self.updater.roster.record_misses() as addresses, suppress(StorageError):
+            read_members()
+        self._add_lookups(addresses, now_s)
 
     def _add_lookups(self, addresses: set[int], now_s: float) -> None:
         for address in sorted(addresses):
@@ -153,6 +169,8 @@ class CertifiedHandheldNode(HandheldNode):
                 if self.updater.store_certificate(data, now_s):
                     self._lookups.pop(parse_certificate(data).member.short_address, None)
                     self._schedule_lookups(self._lookup_allowed_s)
+            case TeammateHint(addresses) if packet.source == UPLINK_ADDRESS:
+                self._fetch_members(lambda: list(map(self.updater.roster.get_member, addresses)), now_s)
             case Lookup(((address, known),)) if address == self._short_address and known != fingerprint:
                 self._present_certificate(packet, now_s)
             case CertificateVerdict(judged, _) if packet.source == UPLINK_ADDRESS and judged != fingerprint:

@@ -6,8 +6,10 @@ from typing import NamedTuple
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.crypto.certificate import CERTIFICATE_BYTES_MAX, RefusalCause
 from ridgemesh.crypto.roster_format import NAME_BYTES_MAX
+from ridgemesh.radio.wire.addresses import encode_addresses, parse_addresses
 
 LOOKUP_ITEM_COUNT_MAX = 4
+HINT_COUNT_MAX = 12
 
 _LOOKUP_ITEM = struct.Struct(">HB")
 
@@ -26,6 +28,12 @@ class CallSignLookup(NamedTuple):
     call_sign: str
 
 
+class TeammateHint(NamedTuple):
+    """A gateway's list of teammates that the recipient may not know."""
+
+    short_addresses: tuple[int, ...]
+
+
 class CertificateVerdict(NamedTuple):
     """A gateway's judgement of the certificate with `fingerprint`. A handheld with another presents it."""
 
@@ -33,8 +41,8 @@ class CertificateVerdict(NamedTuple):
     refusal: RefusalCause | None
 
 
-CertificatePayload = Presentation | Lookup | CallSignLookup | CertificateVerdict
-_TYPES = Presentation, Lookup, CallSignLookup, CertificateVerdict
+CertificatePayload = Presentation | Lookup | CallSignLookup | CertificateVerdict | TeammateHint
+_TYPES = Presentation, Lookup, CallSignLookup, CertificateVerdict, TeammateHint
 
 
 def encode_certificate_payload(payload: CertificatePayload) -> bytes:
@@ -45,6 +53,8 @@ def encode_certificate_payload(payload: CertificatePayload) -> bytes:
             body = b"".join(_LOOKUP_ITEM.pack(*item) for item in items)
         case CallSignLookup(call_sign):
             body = call_sign.encode(errors="replace")[:NAME_BYTES_MAX]
+        case TeammateHint(short_addresses):
+            body = encode_addresses(short_addresses)
         case CertificateVerdict(fingerprint, refusal):
             body = bytes([fingerprint, refusal or 0])
     return bytes([_TYPES.index(type(payload))]) + body
@@ -61,4 +71,6 @@ def parse_certificate_payload(data: bytes) -> CertificatePayload:
         return CallSignLookup(body.decode(errors="replace"))
     if payload_type is CertificateVerdict and len(body) == 2 and body[1] <= max(RefusalCause):
         return CertificateVerdict(body[0], RefusalCause(body[1]) if body[1] else None)
+    if payload_type is TeammateHint and 0 < len(body) <= 2 * HINT_COUNT_MAX and len(body) % 2 == 0:
+        return TeammateHint(parse_addresses(body))
     raise MalformedPacketError(f"certificate packet has type {data[:1].hex()!r} and {len(data)} bytes")

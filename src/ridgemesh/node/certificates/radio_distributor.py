@@ -14,6 +14,7 @@ class StatementDistributor(RadioDistributor):
     _updater: StatementUpdater
 
     has_stranded_emergency = False  # This handheld has an emergency to send, and no gateway.
+    _fetched_neighbor = 0
 
     def probe_router(self, router: int, now_s: float) -> None:
         """Ask `router` for a newer key or statement without waiting for its advertisement."""
@@ -23,6 +24,22 @@ class StatementDistributor(RadioDistributor):
             self._request_due_s = now_s + self._draw_delay_s(0, _PROBE_DELAY_S)
             self._update_due_time()
 
+    def fetch_certificate(self, neighbor: int, now_s: float) -> None:
+        """Ask the handheld `neighbor` itself, with which this one may share no route and no mesh time."""
+        if self._request_due_s == math.inf and not self._updater.is_excluded:
+            self._server = self._fetched_neighbor = self._updater.unknown_neighbor = neighbor
+            self._server_margin_db, self._server_epoch, self._is_request_urgent = 0.0, 0, True
+            self._request_due_s = now_s + self._draw_delay_s(0, _PROBE_DELAY_S)
+            self._update_due_time()
+
+    def handle_membership_change(self, now_s: float) -> None:
+        if self._fetched_neighbor and self._membership.roster.get_member(self._fetched_neighbor):
+            if self._server == self._fetched_neighbor:
+                self._updater.end_exchange()
+                self._stop_requests()
+            self._fetched_neighbor = self._updater.unknown_neighbor = 0
+        super().handle_membership_change(now_s)
+
     def handle_stale_neighbor(self, sender: int, now_s: float) -> None:
         """A new handheld has only the newest key, with which a router may not send yet."""
         super().handle_stale_neighbor(sender, now_s)
@@ -31,6 +48,8 @@ class StatementDistributor(RadioDistributor):
 
     def _take_request(self, now_s: float) -> UpdateMessage:
         updater, self._early_epoch = self._updater, 0
+        if updater.unknown_neighbor != self._server:
+            updater.unknown_neighbor = 0
         is_key_offered = self._server_epoch > updater.membership.key_epoch
         is_probe = self._server_margin_db == -math.inf
         is_urgent = self._is_request_urgent or self.has_stranded_emergency

@@ -51,7 +51,7 @@ class StatementUpdater(MembershipUpdater):
         self._notification_due_s = math.inf
         self._payload_bytes_max = compute_payload_bytes_max(context.radio_parameters)
         self._offer_offset: int | None = None  # In the own certificate, which a neighbor has demanded.
-        self._unknown_server = 0  # The neighbor whose grant this node cannot decrypt without its certificate.
+        self.unknown_neighbor = 0  # Requests ask for its certificate, to read its grant or its broadcast.
         self._is_exchanging = False  # A neighbor's answer about a certificate needs a further request.
         self._is_phase_shared = False  # The last neighbor with this version uses only the newest key too.
         self.roster.get_utc_s = context.endpoint.get_utc_s if context.endpoint else context.get_utc_s
@@ -76,6 +76,9 @@ class StatementUpdater(MembershipUpdater):
                 self._receive_certificate_chunk(sender, message.payload[NONCE_BYTES:], now_s)
             payload = REQUEST.pack(_OFFER_MARK, message.payload[:NONCE_BYTES])
             return message._replace(message_type=UpdateType.EARLY_KEY_REQUEST, payload=payload)
+        is_overheard_chunk = message.message_type == UpdateType.CERTIFICATE_CHUNK and not is_addressed
+        if is_overheard_chunk and sender == self.unknown_neighbor:
+            self._receive_certificate_chunk(sender, message.payload, now_s)
         if message.message_type == UpdateType.ADVERTISEMENT and message.version[1] == membership.key_epoch:
             is_age_unknown = self._is_handheld and not membership.is_key_age_known
             self._is_phase_shared = is_age_unknown and parse_key_phase(message.payload) == self.phase
@@ -93,12 +96,7 @@ class StatementUpdater(MembershipUpdater):
     def create_request(self) -> UpdateMessage:
         """Ask for the next part of the statement or of a certificate, or else for the key."""
         request, offset = super().create_request(), self._offer_offset
-        server, self._unknown_server, self._offer_offset, self._is_exchanging = (
-            self._unknown_server,
-            0,
-            None,
-            False,
-        )
+        self.end_exchange()
         if offset is None and self.should_offer_certificate:
             offset = 0
         if not self.prefers_key and (missing_page := self.roster.statements.missing_page):
@@ -106,12 +104,15 @@ class StatementUpdater(MembershipUpdater):
                 return request
             payload = PAGE_REQUEST.pack(missing_page[0], int.from_bytes(missing_page[1][:2]))
             return self.create_message(UpdateType.REVOCATION_PAGE_REQUEST, payload)
-        if server:
-            payload = CERTIFICATE_OFFSET.pack(self._get_assembler().count_bytes(server))
+        if self.unknown_neighbor:
+            payload = CERTIFICATE_OFFSET.pack(self._get_assembler().count_bytes(self.unknown_neighbor))
             return self.create_message(UpdateType.CERTIFICATE_REQUEST, payload)
         if offset is not None and (chunk := self._encode_own_chunk(offset, NONCE_BYTES)):
             return self.create_message(UpdateType.CERTIFICATE_OFFER, self._nonce + chunk)
         return request._replace(message_type=UpdateType.EARLY_KEY_REQUEST) if self.prefers_key else request
+
+    def end_exchange(self) -> None:
+        self._offer_offset, self._is_exchanging = None, False
 
     def create_response(
         self, requester: int, request: UpdateMessage, chunk_bytes: int, now_s: float, grant_bytes: int = 0
@@ -170,10 +171,10 @@ class StatementUpdater(MembershipUpdater):
                     return bool(self._offer_offset)  # A neighbor that refuses the certificate starts over.
                 case UpdateType.CERTIFICATE_CHUNK if self._nonce:
                     self._is_exchanging = self._receive_certificate_chunk(sender, message.payload, now_s)
-                    self._unknown_server = sender if self._get_assembler().count_bytes(sender) else 0
+                    self.unknown_neighbor = sender if self._get_assembler().count_bytes(sender) else 0
                     return self._is_exchanging
                 case UpdateType.KEY_GRANT if self._nonce and not self.roster.get_member(sender):
-                    self._unknown_server, self._is_exchanging = sender, True
+                    self.unknown_neighbor, self._is_exchanging = sender, True
                 case UpdateType.KEY_GRANT:
                     return super().receive_response(sender, message, now_s)
         except (MalformedPacketError, struct.error) as error:
@@ -306,7 +307,8 @@ class StatementUpdater(MembershipUpdater):
     def _follow_statement(self, previous_number: int, now_s: float) -> None:
         """A revoked node stops as soon as it knows, and so does not pass the statement on."""
         self._save_register(True, now_s)
-        self.membership.is_revoked = self._is_revoked()
+        is_founder = self.membership.short_address <= len(self.roster)  # A serial update may have revoked it.
+        self.membership.is_revoked = self._is_revoked() or (is_founder and self.membership.is_revoked)
         self.membership.is_key_withheld = self.membership.key_epoch > self.roster.key_epoch
         if self.membership.is_revoked:
             return

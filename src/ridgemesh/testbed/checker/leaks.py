@@ -9,7 +9,12 @@ from ridgemesh.core.radio_packet import CUSTODY_KINDS, UPLINK_ADDRESS, Packet, P
 from ridgemesh.crypto.certificate import verify_certificate
 from ridgemesh.crypto.identity import compute_address
 from ridgemesh.crypto.roster import Role
-from ridgemesh.node.certificates.packets import CertificateVerdict, Presentation, parse_certificate_payload
+from ridgemesh.node.certificates.packets import (
+    CertificateVerdict,
+    Presentation,
+    TeammateHint,
+    parse_certificate_payload,
+)
 from ridgemesh.node.config import ROUTER_ROLES
 from ridgemesh.node.planning.messages import parse_link_report
 from ridgemesh.radio.broadcast import BROADCAST_HEADER_BYTES, is_in_group
@@ -96,13 +101,13 @@ class LeakChecker:
             )
 
     def _check_certificate_packet(self, packet: Packet) -> None:
-        """A gateway sends a mentioned handheld only a verdict, or a certificate of this district."""
+        """A gateway sends a mentioned handheld only a verdict, a hint or a certificate of this district."""
         with suppress(MalformedPacketError):
             payload = parse_certificate_payload(packet.payload)
             if isinstance(payload, Presentation):
                 verify_certificate(payload.certificate, self._context.district.authority.public_key)
             if packet.destination in self.mentioned_short_addresses and isinstance(
-                payload, Presentation | CertificateVerdict
+                payload, Presentation | CertificateVerdict | TeammateHint
             ):
                 return
         self._record_violation(f"transmitted a CERTIFICATE packet that {packet.destination} has not caused")
