@@ -30,6 +30,8 @@ from ridgemesh.messaging.network import POLL_INTERVAL_S
 from ridgemesh.messaging.store.sos import record_answer_failures
 
 _REPLAY_INTERVAL_S = 0.2  # Between two batches, so that the node stays responsive.
+# A check reads every pending message, so the checks after changes are spaced out if there are many authors.
+_CHECK_INTERVAL_PER_AUTHOR_S, _CHECK_INTERVAL_S_MAX = 0.05, 0.5
 _ROSTER_TIMEOUT_S = 600.0  # A proof that no roster has verified in this time is disregarded.
 
 
@@ -63,7 +65,7 @@ class SharedOutbox:
         self._members = members
         self._change_count = self._log.change_count
         self._message_change_count = self._log.message_change_count  # At the last synchronization.
-        self._checked_at_s = self._poll_due_s = self._replay_due_s = now_s
+        self._check_allowed_s = self._poll_due_s = self._replay_due_s = now_s
         self._is_stale = False  # Messages have started or ended since the last synchronization.
         self._is_roster_new = True  # The logged proofs have not been verified with it.
         self._uncorrected_ids: set[bytes] = set()  # Their lifetimes still rest on this node's wall clock.
@@ -79,7 +81,9 @@ class SharedOutbox:
 
     def get_timer(self) -> float:
         has_log_changed = self._change_count != self._log.change_count
-        return self._checked_at_s if has_log_changed else min(self._poll_due_s, self._replay_due_s)
+        return min(
+            self._check_allowed_s if has_log_changed else math.inf, self._poll_due_s, self._replay_due_s
+        )
 
     def get_poll_timer(self) -> float:
         return self._poll_due_s
@@ -102,8 +106,9 @@ class SharedOutbox:
     def handle_timer(self, now_s: float) -> None:
         if now_s < self.get_timer():
             return
-        has_log_changed = self._change_count != self._log.change_count
-        self._change_count, self._checked_at_s = self._log.change_count, now_s
+        self._change_count = self._log.change_count
+        interval_s = _CHECK_INTERVAL_PER_AUTHOR_S * max(len(self._leases) - 3, 0)
+        self._check_allowed_s = now_s + min(interval_s, _CHECK_INTERVAL_S_MAX)
         self._poll_due_s = now_s + STORAGE_RETRY_S
         with suppress(MalformedPacketError, StorageError):
             self._verify_outcomes()
@@ -111,8 +116,6 @@ class SharedOutbox:
         with suppress(MalformedPacketError, StorageError):
             if self._is_stale or self._message_change_count != self._log.message_change_count:
                 self._synchronize_messages(now_s)
-            elif has_log_changed:
-                self._reset_leases()
             self._correct_lifetimes(now_s)
             self._roster_deadlines_s = {
                 message_id: self._roster_deadlines_s.get(message_id, now_s + _ROSTER_TIMEOUT_S)
@@ -122,8 +125,10 @@ class SharedOutbox:
             if leases != self._leases:
                 self._assign_senders(leases, now_s)
             self._leases = leases
+            expired_authors = set(map(self._context.get_author, self._outbox.list_standby_messages(now_s)))
             for author in leases:
-                self._fail_standby_messages(author, now_s)
+                if author in expired_authors or self._context.is_revoked(author):
+                    self._fail_standby_messages(author, now_s)
             self._save_deferred_proofs(now_s)
             self._poll_due_s = now_s + POLL_INTERVAL_S if leases or self._is_roster_new else math.inf
 
