@@ -214,10 +214,17 @@ class NodeService:
             custody_flash = resources.enter_context(closing(FileFlash(layout.custody_store, size_bytes)))
         if config.role in ENDPOINT_ROLES:
             from ridgemesh.daemon.host import SystemHost
+            from ridgemesh.daemon.wal_syncer import WalSyncer
             from ridgemesh.messaging.store.database import open_database
 
             database = resources.enter_context(closing(open_database(layout.database)))
-            endpoint = EndpointPorts(database, time.time, SystemHost(layout.database))
+            start_sync = None
+            with suppress(OSError):  # A read-only database has no such file.
+                if config.role is Role.COORDINATOR:
+                    start_sync = resources.enter_context(
+                        closing(WalSyncer(layout.database, self._driver))
+                    ).start_sync
+            endpoint = EndpointPorts(database, time.time, SystemHost(layout.database), start_sync)
         if self._uplink is not None:
             resources.callback(self._uplink.close_connection)
         return NodeContext(

@@ -9,6 +9,7 @@ import math
 from collections import OrderedDict
 from contextlib import suppress
 from dataclasses import dataclass, field
+from functools import partial
 from random import Random
 
 from ridgemesh.backbone.member_channel import MemberChannel, Message, MessageType
@@ -16,6 +17,7 @@ from ridgemesh.core.bounded import insert_bounded
 from ridgemesh.core.errors import StorageError
 from ridgemesh.core.payloads import COMMAND_ADDRESS
 from ridgemesh.core.radio_packet import Packet, PacketKind
+from ridgemesh.core.sizes import SIGNATURE_BYTES
 from ridgemesh.crypto.proof import create_single_copy_proof
 from ridgemesh.crypto.roster import Role
 from ridgemesh.gateway.log_store.datagrams import CONTENT_BYTES_MAX
@@ -55,6 +57,7 @@ class _Request:
     replies: list[Packet] = field(default_factory=list)
     keys: list[bytes] = field(default_factory=list)  # Of the log entry that a proof among `replies` confirms.
     is_rejected: bool = False
+    is_state: bool = False  # An emergency, a notice or a marker.
 
 
 @dataclass(slots=True)
@@ -94,6 +97,11 @@ class CommandTransport(MemberTransport):
     def send_packet(self, packet: Packet, now_s: float) -> None:
         if self._request and self._request.delivery.packet.source == packet.destination:
             self._request.replies.append(packet)
+        elif packet.kind is PacketKind.PROOF:  # Its message may be a duplicate of one in an unsynced group.
+            send_proof = partial(
+                self._replica.sync.call_after_sync, partial(super().send_packet, packet), now_s
+            )
+            self._messenger.store.call_after_commit(send_proof)
         else:
             self._messenger.store.call_after_commit(lambda: MemberTransport.send_packet(self, packet, now_s))
 
@@ -134,10 +142,11 @@ class CommandTransport(MemberTransport):
     def _replace_with_single_copy_proof(self, packet: Packet, key: bytes) -> Packet:
         if (entry := self._log.find_message_entry(key)) is None:  # The position has been archived.
             return packet
-        identity = self._messenger.context.identity
-        return packet._replace(
-            payload=create_single_copy_proof(identity, entry.copies[0][0], self._random.randrange(2))
-        )
+        identity, variant = self._messenger.context.identity, self._random.randrange(2)
+        proof = create_single_copy_proof(identity, entry.copies[0][0], variant)
+        if packet.kind is PacketKind.BUNDLE:  # It ends with the signature too.
+            proof = packet.payload[:-SIGNATURE_BYTES] + proof[-SIGNATURE_BYTES:]
+        return packet._replace(payload=proof)
 
     def _receive_result(self, gateway: int, result: DeliveryResult, now_s: float) -> None:
         if (
@@ -174,7 +183,7 @@ class CommandTransport(MemberTransport):
         store, events = messenger.store, messenger.context.events
         failure_count, event_count = store.failure_count, len(events)
         with messenger.count_errors():
-            with store.open_transaction():
+            with self._replica.sync.open_transaction():
                 try:
                     for request in requests:
                         self._handle_request(request, now_s)
@@ -191,8 +200,17 @@ class CommandTransport(MemberTransport):
                 if isinstance(message.content, Notice | Marker)
             }
             for request in requests:
-                is_state = request.delivery.packet.is_emergency or not state_keys.isdisjoint(request.keys)
-                self._answer_request(request, is_state, now_s)
+                request.is_state = request.delivery.packet.is_emergency or not state_keys.isdisjoint(
+                    request.keys
+                )
+                if request.keys and (sequence := self._replica.streams.get_own_sequence(request.keys[0])):
+                    self._replica.writer.reserve_entry(sequence, now_s)
+            self._replica.sync.call_after_sync(partial(self._answer_requests, requests), now_s)
+
+    def _answer_requests(self, requests: list[_Request], now_s: float) -> None:
+        with self._messenger.count_errors():
+            for request in requests:
+                self._answer_request(request, now_s)
 
     def _handle_request(self, request: _Request, now_s: float) -> None:
         rejected_count = self._messenger.rejected_count
@@ -207,7 +225,7 @@ class CommandTransport(MemberTransport):
         if is_copy or self._channel.roster.get_role(request.gateway) is not Role.GATEWAY:
             request.keys.clear()  # Its owner, or its author, is another coordinator and has logged it.
 
-    def _answer_request(self, request: _Request, is_state: bool, now_s: float) -> None:
+    def _answer_request(self, request: _Request, now_s: float) -> None:
         gateway, delivery = request.gateway, request.delivery
         self.dispatcher.record_serving_gateway(delivery.packet.source, gateway)
         if delivery.flags & DeliveryFlag.COPY:  # It gets no result, so that its retry gets an answer.
@@ -231,7 +249,8 @@ class CommandTransport(MemberTransport):
             is_proof = packet.kind in (PacketKind.PROOF, PacketKind.BUNDLE) and request.keys
             if is_proof and (sequence := self._replica.streams.get_own_sequence(request.keys[0])):
                 self._send_proof(
-                    _Proof(reply, request.keys[0], sequence, is_state, now_s + _PROOF_LIFETIME_S), now_s
+                    _Proof(reply, request.keys[0], sequence, request.is_state, now_s + _PROOF_LIFETIME_S),
+                    now_s,
                 )
             else:
                 self.dispatcher.schedule_delivery(reply)
@@ -247,7 +266,7 @@ class CommandTransport(MemberTransport):
         writer, delivery = self._replica.writer, proof.delivery
         if proof.sequence not in writer.stored:
             size_bytes = RECORD_SIZE.size + len(Delivery(0, 0, 0, 0, delivery.packet).encode())
-            delivery.record = writer.reserve_record(proof.sequence, CONTENT_BYTES_MAX - size_bytes, now_s)
+            delivery.record = writer.seal_entry(proof.sequence, CONTENT_BYTES_MAX - size_bytes)
             if not delivery.record:
                 self._hold_proof(proof, now_s)
                 return

@@ -15,6 +15,7 @@ if TYPE_CHECKING:
     from sqlite3 import Connection
 
     from ridgemesh.messaging.clock import HostPort
+    from ridgemesh.messaging.store.deferred_sync import StartSync
 
 
 class HostControl(Protocol):
@@ -40,6 +41,7 @@ class EndpointPorts:
     database: "Connection"
     get_utc_s: Callable[[], float]
     host: "HostPort | None" = None  # None if the driver guarantees a correct UTC and enough storage.
+    start_sync: "StartSync | None" = None  # A coordinator's. With None, each commit waits for the disk.
 
 
 @dataclass(frozen=True, slots=True)

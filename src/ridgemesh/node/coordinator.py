@@ -23,6 +23,7 @@ from ridgemesh.gateway.peers.messages import (
 from ridgemesh.incident.shared_outbox import OutboxArbiter
 from ridgemesh.incident.streams.arbiter import ArbitratingReplica
 from ridgemesh.incident.streams.publisher import HEARTBEAT_INTERVAL_S
+from ridgemesh.messaging.store.deferred_sync import DeferredSync
 from ridgemesh.node.backbone_endpoint import BackboneEndpointNode
 from ridgemesh.node.command_transport import CommandTransport
 from ridgemesh.node.context import NodeContext
@@ -63,7 +64,7 @@ class CoordinatorNode(BackboneEndpointNode):
         )
         super().__init__(context, now_s, arbiter)
         membership = context.membership
-        assert membership is not None and context.uplink is not None
+        assert membership is not None and context.uplink is not None and context.endpoint is not None
         roster, short_address = membership.roster, membership.short_address
         self._send_queue = SendQueue(self._session, context.uplink.is_congested, self._send_log_datagram)
         self._channel = MemberChannel(
@@ -77,6 +78,7 @@ class CoordinatorNode(BackboneEndpointNode):
         )
         self.replica = ArbitratingReplica(
             self.messenger,
+            DeferredSync(self.messenger.store, context.endpoint.start_sync),
             self._send_incident_message,
             partial(_send_log_message, self._send_log_datagram),
             partial(_send_log_message, self._send_queue.add_bulk_datagram),

@@ -18,6 +18,7 @@ from support.stream_log import (
 
 from ridgemesh.core.errors import StorageError
 from ridgemesh.core.radio_packet import PacketKind
+from ridgemesh.gateway.log_store.messages import Poll
 from ridgemesh.incident.sos import SosService
 from ridgemesh.messaging.model import COMMAND_RECIPIENT
 from ridgemesh.node import command_transport
@@ -214,3 +215,38 @@ def test_emergency_gets_one_proof_on_the_radio_also_from_the_last_coordinator():
         assert [call.args[0].kind for call in send_packet.call_args_list] == [PacketKind.PROOF] * proof_count
         last = next((node for node in simulation.coordinators if node.node and node is not prover), prover)
         stop_nodes(simulation, *(node for node in simulation.coordinators if node is not last))
+
+
+@pytest.mark.parametrize("has_failed", [False, True])
+def test_nothing_states_a_commit_before_its_sync(has_failed):
+    simulation = create_command_district(1)
+    (owner,), handheld, callbacks = simulation.coordinators, simulation.handhelds[0], []
+    owner.node.replica.sync._start_sync = callbacks.append
+    message_id = submit_message(handheld, COMMAND_RECIPIENT, "Glove found")
+    simulation.wait_until(owner.list_inbox_contents)
+    owner.node.replica._send_message = send_message = Mock(wraps=owner.node.replica._send_message)
+    simulation.advance_time(35)
+    assert handheld.get_status(message_id) == "pending" and len(callbacks) == 1
+    assert not any(isinstance(call.args[1], Poll) for call in send_message.call_args_list)
+    assert tuple(owner.store.execute_statement("PRAGMA synchronous")[0]) == (2,)
+    store = owner.node.messenger.store
+    execute_statement = store.execute_statement
+
+    def fail_checkpoint(statement, *parameters):
+        if has_failed and "wal_checkpoint" in statement:
+            raise StorageError("the disk fails")
+        return execute_statement(statement, *parameters)
+
+    with patch.object(store, "execute_statement", fail_checkpoint):
+        call_node(owner, callbacks.pop(), not has_failed)
+        for _ in range(20):
+            simulation.advance_time(0.5)
+            if callbacks:
+                call_node(owner, callbacks.pop(), True)
+    assert handheld.get_status(message_id) == ("pending" if has_failed else "delivered")
+    simulation.wait_until(
+        lambda: (
+            (callbacks and call_node(owner, callbacks.pop(), True))
+            or handheld.get_status(message_id) == "delivered"
+        )
+    )

@@ -11,6 +11,7 @@ from ridgemesh.incident.leases import CLOCK_TOLERANCE_S, LeaseClaim, LeaseClock,
 from ridgemesh.incident.messenger import IncidentMessenger
 from ridgemesh.incident.streams.links import SendMessage
 from ridgemesh.incident.streams.replica import LAG_S_MAX, StreamReplica
+from ridgemesh.messaging.store.deferred_sync import DeferredSync
 
 # After a storage failure. A full disk fails again within this time, at a fetch or at the clock's checkpoint.
 _LEASE_HOLD_DOWN_S = 90.0
@@ -25,6 +26,7 @@ class ArbitratingReplica(StreamReplica):
     def __init__(
         self,
         messenger: IncidentMessenger,
+        sync: DeferredSync,
         send_claim: Callable[[int, bytes, float], None],
         send_message: SendMessage,
         send_bulk: SendMessage,
@@ -32,7 +34,9 @@ class ArbitratingReplica(StreamReplica):
         is_uplink_registering: Callable[[], bool],
         now_s: float,
     ) -> None:
-        super().__init__(messenger, send_message, send_bulk, is_backlogged, is_uplink_registering, now_s)
+        super().__init__(
+            messenger, sync, send_message, send_bulk, is_backlogged, is_uplink_registering, now_s
+        )
         self.leases = Leases(self._context.short_address, self._send_to_peers, self._context.get_utc_s)
         self.merge_entries = messenger.merge_entries
         self._send_claim = send_claim
@@ -152,5 +156,6 @@ class ArbitratingReplica(StreamReplica):
 
     def _send_to_peers(self, message: LeaseClaim | LeaseClock, now_s: float) -> None:
         content = msgpack.encode(message)
-        for peer in self.list_peers():
+        is_known = now_s >= self._first_reply_deadline_s and not self.is_joining  # Who is online.
+        for peer in self.publisher.list_online_peers(now_s) if is_known else self.list_peers():
             self._send_claim(peer, content, now_s)

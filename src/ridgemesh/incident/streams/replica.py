@@ -2,13 +2,14 @@
 
 import math
 from collections.abc import Callable
+from functools import partial
 from typing import Any
 
 from msgspec import msgpack
 
 from ridgemesh.crypto.roster import Member, Role
 from ridgemesh.gateway.log_store.datagrams import MessageAssembler, decode_message
-from ridgemesh.gateway.log_store.messages import Parts, Run, StoreResponse, Summary, Written
+from ridgemesh.gateway.log_store.messages import LogMessage, Parts, Poll, Run, StoreResponse, Summary, Written
 from ridgemesh.gateway.peers.owners import compute_rank
 from ridgemesh.incident.messenger import IncidentMessenger
 from ridgemesh.incident.replica_state import ErrorRecorder, ReplicaState
@@ -28,6 +29,7 @@ from ridgemesh.incident.streams.second_copies import SecondCopies
 from ridgemesh.incident.streams.store_reader import StoreReader
 from ridgemesh.incident.streams.store_writer import StoreWriter
 from ridgemesh.incident.streams.stream_log import StreamLog
+from ridgemesh.messaging.store.deferred_sync import DeferredSync
 
 LAG_S_MAX = 2.0  # A current log stays so while it fetches the latest change.
 
@@ -54,6 +56,7 @@ class StreamReplica:
     def __init__(
         self,
         messenger: IncidentMessenger,
+        sync: DeferredSync,
         send_message: SendMessage,
         send_bulk: SendMessage,
         is_backlogged: Callable[[float], bool],
@@ -65,7 +68,8 @@ class StreamReplica:
         self._context, self._roster, self._log = context, context.roster, log
         self._is_backlogged, self._is_uplink_registering = is_backlogged, is_uplink_registering
         sealer = Sealer(context.identity, context.short_address, context.roster)
-        streams = self.streams = StreamLog(context, log, messenger.get_shared_outbox().merge_entries)
+        streams = self.streams = StreamLog(context, log, sync, messenger.get_shared_outbox().merge_entries)
+        self.sync, self._send_message, send_message = sync, send_message, self._send_when_durable
         self.publisher = Publisher(streams, self.list_peers, send_message, send_bulk, context.random)
         self.follower = Follower(streams, self.publisher, send_message)
         self.reader = StoreReader(streams, sealer, send_message, self._is_read_deferred, context.random)
@@ -221,6 +225,12 @@ class StreamReplica:
 
     def _handle_joining_peer(self, peer: int, now_s: float) -> None:
         """Called before the answer to its first heartbeat. A subclass may override it."""
+
+    def _send_when_durable(self, recipient: int, message: LogMessage, now_s: float) -> None:
+        if isinstance(message, Heartbeat | Poll):  # They state what this disk has.
+            self.sync.call_after_sync(partial(self._send_message, recipient, message), now_s)
+        else:
+            self._send_message(recipient, message, now_s)
 
     def _expects_uplink(self) -> bool:
         is_starting = self.is_joining and not self._is_registered

@@ -73,16 +73,20 @@ class StoreWriter:
     def schedule_write(self, is_urgent: bool, now_s: float) -> None:
         self._write_due_s = min(self._write_due_s, now_s + (0 if is_urgent else ROUTINE_DELAY_S))
 
-    def reserve_record(self, sequence: int, size_bytes_max: int, now_s: float) -> bytes:
+    def reserve_entry(self, sequence: int, now_s: float) -> None:
+        """Leave the entry to the proof that will carry its record."""
+        if sequence not in self.stored:
+            self._reservations_s[sequence] = now_s + _RESERVATION_S
+
+    def seal_entry(self, sequence: int, size_bytes_max: int) -> bytes:
         """Return the record of one entry for a proof to carry, or no bytes if it exceeds `size_bytes_max`."""
         bodies = self._streams.read_bodies(Run(self._streams.own_id, sequence, sequence + 1))
-        if not (bodies and self._sealer.has_key):
-            return b""
-        part, *others = self._sealer.seal_record(self._streams.own_id, sequence, bodies)
-        if others or len(part) > size_bytes_max:
-            return b""
-        self._reservations_s[sequence] = now_s + _RESERVATION_S
-        return part
+        has_record = bodies and self._sealer.has_key
+        parts = self._sealer.seal_record(self._streams.own_id, sequence, bodies) if has_record else []
+        if len(parts) == 1 and len(parts[0]) <= size_bytes_max:
+            return parts[0]
+        self._reservations_s.pop(sequence, None)
+        return b""
 
     def end_reservation(
         self, gateway: int, sequence: int, is_stored: bool, is_state: bool, now_s: float

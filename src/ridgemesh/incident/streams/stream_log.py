@@ -22,6 +22,7 @@ from ridgemesh.incident.log import IncidentLog, compute_entry_key
 from ridgemesh.incident.log_entries import ArchivedEntry
 from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.store import log_rows, stream_rows
+from ridgemesh.messaging.store.deferred_sync import DeferredSync
 from ridgemesh.messaging.store.log_rows import LogRow
 
 BUCKET_COUNT = 64
@@ -53,6 +54,7 @@ class StreamLog:
         self,
         context: MessagingContext,
         log: IncidentLog,
+        sync: DeferredSync,
         merge_bodies: Callable[[list[bytes], dict[bytes, bytes]], None],
     ) -> None:
         # The time only makes a follower fetch newer streams first.
@@ -62,7 +64,7 @@ class StreamLog:
         self.held: dict[bytes, RangeSet] = {}  # By stream id.
         self.change_count = 0  # Of `held`.
         self._store, self._log, self._merge_bodies = context.store, log, merge_bodies
-        self._is_revoked = context.is_revoked
+        self._sync, self._is_revoked = sync, context.is_revoked
         self._numbers: dict[bytes, int] = {}  # By stream id.
         self._last_number = _SETTLED_NUMBER
         self._bucket_digests = [0] * BUCKET_COUNT
@@ -128,7 +130,7 @@ class StreamLog:
         rows += log_rows.find_rows(self._store, [key for key in keys if key not in self._recent_sequences])
         if not (rows or gaps):
             return
-        with self._store.open_transaction():
+        with self._sync.open_transaction():
             entries = [(self.own_id, self.own_end + i, row, row.body) for i, row in enumerate(rows)]
             self._save_entries(entries, ())
             self._store.call_after_commit(partial(self._record_own_rows, rows, gaps))
@@ -147,7 +149,7 @@ class StreamLog:
             return
         revoked = set(filter(self._is_revoked, {author for author, _ in sources}))
         attested = {body for author, body in sources if author not in revoked}
-        with self._store.open_transaction():
+        with self._sync.open_transaction():
             last_row_id = self._log.read_head().row_id
             self._merge_bodies(bodies, {body: author for author, body in sources if body not in attested})
             new_rows = log_rows.list_rows(self._store, last_row_id, self._log.read_head().row_id)
@@ -167,7 +169,7 @@ class StreamLog:
 
     def save_settled_rows(self) -> None:
         if self._has_unsaved_rows:
-            with self._store.open_transaction():
+            with self._sync.open_transaction():
                 self._save_entries([], ())
 
     def read_bodies(self, run: Run) -> list[bytes]:
