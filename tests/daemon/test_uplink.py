@@ -1,9 +1,12 @@
 import asyncio
+import gc
 import socket
 import struct
 import time
-from unittest.mock import Mock
+from contextlib import suppress
+from unittest.mock import AsyncMock, Mock
 
+import pytest
 from support.processes import TIMEOUT_S, bind_socket, reserve_port
 
 from ridgemesh.backbone.session import PROBE_TIMEOUT_S
@@ -32,6 +35,32 @@ def test_hub_is_reported_once_it_answers():
 
     with reserve_port() as port:
         asyncio.run(poll_hub(TcpAddress("127.0.0.1", port)))
+
+
+@pytest.mark.parametrize("turn_count", range(12))
+def test_connection_that_is_closed_while_it_opens_leaves_no_socket(turn_count):
+    async def cancel_connection(hub_socket):
+        loop = asyncio.get_running_loop()
+        addresses = socket.getaddrinfo(*hub_socket.getsockname(), type=socket.SOCK_STREAM)
+        loop.getaddrinfo = AsyncMock(return_value=addresses)  # A thread would vary the number of turns.
+        uplink = TcpUplink([TcpAddress(*hub_socket.getsockname())], Mock())
+        uplink.open_connection(0)
+        for _ in range(turn_count):
+            await asyncio.sleep(0)
+        uplink.close_connection()
+        for _ in range(20):
+            await asyncio.sleep(0)
+        with suppress(BlockingIOError, ConnectionResetError), hub_socket.accept()[0] as connection:
+            connection.settimeout(1)
+            assert connection.recv(1) == b""
+
+    gc.disable()  # A collection would close the socket eventually.
+    try:
+        with socket.create_server(("127.0.0.1", 0)) as hub_socket:
+            hub_socket.setblocking(False)
+            asyncio.run(cancel_connection(hub_socket))
+    finally:
+        gc.enable()
 
 
 def test_unread_bytes_reach_the_node_when_a_write_finds_the_connection_reset():

@@ -8,6 +8,8 @@ from collections.abc import Callable, Sequence
 from contextlib import closing, suppress
 from random import SystemRandom
 
+from aiohappyeyeballs import start_connection
+
 from ridgemesh.backbone.announce import create_announce
 from ridgemesh.backbone.framing import encode_frame
 from ridgemesh.backbone.packet import create_path_request
@@ -28,6 +30,12 @@ _NEXT_ADDRESS_DELAY_S = 0.25  # An address that does not answer must not use up 
 _logger = logging.getLogger(__name__)
 
 
+async def _connect_socket(address: TcpAddress) -> socket.socket:
+    """In Python 3.11, asyncio's own `happy_eyeballs_delay` leaves a socket open when it is cancelled."""
+    candidates = await asyncio.get_running_loop().getaddrinfo(*address, type=socket.SOCK_STREAM)
+    return await start_connection(candidates, happy_eyeballs_delay=_NEXT_ADDRESS_DELAY_S)
+
+
 class _HubConnection(BoundedConnection):
     """One connection attempt. After `close_connection` it reports nothing to the node."""
 
@@ -37,13 +45,12 @@ class _HubConnection(BoundedConnection):
         self.is_closed = False
         self._report_error = report_error
         self._driver = driver
-        self._connect_task = asyncio.create_task(self._connect_socket())
+        self._connect_task = asyncio.create_task(self._open_transport())
 
-    async def _connect_socket(self) -> None:
+    async def _open_transport(self) -> None:
         try:
-            await asyncio.get_running_loop().create_connection(
-                lambda: self, *self.address, happy_eyeballs_delay=_NEXT_ADDRESS_DELAY_S
-            )
+            connection = await _connect_socket(self.address)
+            await asyncio.get_running_loop().create_connection(lambda: self, sock=connection)
         except OSError as error:
             self.connection_lost(error)
 
@@ -92,7 +99,7 @@ async def probe_hub(address: TcpAddress, identity: Identity) -> bool:
     announce = create_announce(identity, int(time.time()), b"").to_packet(is_path_response=True)
     packets = announce, create_path_request(identity.address, SystemRandom())
     try:
-        reader, writer = await asyncio.open_connection(*address, happy_eyeballs_delay=_NEXT_ADDRESS_DELAY_S)
+        reader, writer = await asyncio.open_connection(sock=await _connect_socket(address))
         with closing(writer):
             writer.writelines(encode_frame(packet.encode()) for packet in packets)
             return bool(await reader.read(1))
