@@ -105,12 +105,12 @@ def test_deployed_person_sounds_the_alarm_and_answers_the_roll_call_with_one_tap
         device["viewport"]["width"],
     )
     open_tab(page, "People")
-    for label, text in ("Name", "Ana Ruiz"), ("Radio", "team 1"), ("Phone", "555 0100"):
+    for label, text in ("Name", "Person One"), ("Radio", "team 1"), ("Phone", "555 0100"):
         page.get_by_label(label, exact=True).fill(text)
     click_button(page, "Sign in")
     expect(page.locator("#people-summary h2")).to_have_text("0 still out · 1 at base")
     click_button(page, "Deploy")
-    expect(page.locator("#alerts")).to_contain_text("Ana Ruiz (Team 1) is overdue")
+    expect(page.locator("#alerts")).to_contain_text("Person One (Team 1) is overdue")
     save_screenshot(page, f"overdue-{width}")
     click_button(page, "Show")
     expect(page.locator("#alerts")).to_be_empty()

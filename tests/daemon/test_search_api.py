@@ -81,7 +81,7 @@ def test_cursor_returns_only_the_tracks_and_positions_that_have_changed(base):
 
 def test_forms_have_the_people_orders_clues_and_voice_traffic_of_their_period_as_text(base, tmp_path):
     run_command(base, "incident", "open", "Hiker", "--at", "2020-01-01")
-    run_command(base, "person", "sign-in", "team 1", f"Ana {MARKUP}", "--contact", "555 0100")
+    run_command(base, "person", "sign-in", "team 1", f"Person1 {MARKUP}", "--contact", "555 0100")
     run_command(base, "team", "set", "Hasty", "Team 1", "--assignment", f"Sweep {MARKUP}")
     assert "deployed since" in run_command(base, "person", "set", "deployed", "--team", "hasty")
     run_command(base, "record", "voice", "Helicopter", f"Lifting {MARKUP}")
@@ -95,20 +95,20 @@ def test_forms_have_the_people_orders_clues_and_voice_traffic_of_their_period_as
     run_command(base, "clue", "photo", 1, tmp_path / "clue.webp")
     assert 0 < (tmp_path / "clue.webp").stat().st_size <= 3000
 
-    expected_words = {"204": "Sweep", "211": "Ana", "214": "Glove", "309": "Lifting", "clues": "Glove"}
+    expected_words = {"204": "Sweep", "211": "Person1", "214": "Glove", "309": "Lifting", "clues": "Glove"}
     for name, word in expected_words.items():
         page = run_command(base, "record", "form", name, "--since", "2020-01-03")
         assert f"{word} &lt;script&gt;&amp;" in page and MARKUP not in page and "Earlier" not in page
         assert word not in run_command(base, "record", "form", name, "--until", "2020-01-03")
     assert "Earlier" in run_command(base, "record", "form", "309")
-    assert f"not signed out: Ana {MARKUP}" in run_command(base, "incident", "close")
+    assert f"not signed out: Person1 {MARKUP}" in run_command(base, "incident", "close")
 
 
 @pytest.mark.parametrize(
     ("path", "body", "expected_error"),
     [
         ("/people", {"members": ["Team 1"], "status": "deployed"}, "give the person's name"),
-        ("/people", {"members": ["Air Desk"], "name": "Ana"}, "not a handheld"),
+        ("/people", {"members": ["Air Desk"], "name": "Person1"}, "not a handheld"),
         ("/shapes", {"name": "A", "geometry": {"type": "Polygon", "coordinates": 3}}, "cannot be saved"),
         ("/shapes", {"name": "\n", "geometry": {"type": "Point", "coordinates": [7, 46]}}, "printable"),
         ("/shapes/import", {"upload_id": "absent"}, "no upload"),

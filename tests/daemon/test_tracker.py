@@ -187,6 +187,23 @@ def test_congestion_slows_reports_but_makes_nobody_overdue(interval_s, get_level
     assert [request["fix_time_s"] for request in requests] == expected_times_s
 
 
+@pytest.mark.parametrize(
+    ("interval_s", "busy_share", "level", "expected_interval_s"),
+    [
+        (180, 0.1, 0, 180),
+        (180, 0.17, 0, 390),
+        (180, 0.3, 0, 600),
+        (180, 0.3, 2, 1200),
+        (30, 0.3, 0, 100),
+        (600, 0.3, 0, 600),
+        (900, 0.3, 0, 900),
+    ],
+)
+def test_busy_channel_lengthens_a_short_interval(interval_s, busy_share, level, expected_interval_s):
+    reporter = PositionReporter("base", interval_s, Mock(), lambda: level, 1800, Mock(), lambda: busy_share)
+    assert reporter.get_status()["report_interval_s"] == expected_interval_s
+
+
 def test_fix_that_waited_in_the_socket_keeps_its_age(monkeypatch):
     monkeypatch.setattr(time, "clock_gettime", lambda clock_id: now_s)
     tracker, ages_s = create_tracker(None, 600, [].append, lambda: 0, 1800), []

@@ -74,4 +74,5 @@ class Walker:
             lambda: node.radio.congestion_level,
             1800,
             mailbox.log_position,
+            mailbox.get_busy_share,
         )

@@ -11,6 +11,10 @@ from ridgemesh.messaging.model import Location
 
 _STORAGE_RETRY_S = 10.0
 _IDLE_LEVEL = 1.0
+# At this interval, 600 handhelds on one frequency leave room for 1,500 texts an hour.
+_BUSY_INTERVAL_S = 600.0
+_BUSY_FACTOR_MAX = 10 / 3
+_QUIET_SHARE, _BUSY_SHARE = 0.15, 0.19
 _OVERDUE_SHARE_MAX = 5 / 6  # The rest is for the report's delivery.
 
 _logger = logging.getLogger(__name__)
@@ -19,7 +23,8 @@ _logger = logging.getLogger(__name__)
 class PositionReporter:
     """Sends a fix to `recipient` at most once every `interval_s`, and offers every fix to `log_fix`.
 
-    Each congestion level above `_IDLE_LEVEL` doubles the interval, up to a share of `overdue_after_s`.
+    A busy channel lengthens the interval toward `_BUSY_INTERVAL_S`. Each congestion level above
+    `_IDLE_LEVEL` then doubles it, up to a share of `overdue_after_s`.
     """
 
     def __init__(
@@ -30,6 +35,7 @@ class PositionReporter:
         get_congestion_level: Callable[[], float],
         overdue_after_s: float,
         log_fix: Callable[[Mapping[str, object]], object] = lambda request: None,
+        get_busy_share: Callable[[], float] = lambda: 0.0,
     ) -> None:
         self._recipient = recipient
         self._interval_s = interval_s
@@ -37,6 +43,7 @@ class PositionReporter:
         self._send_message = send_message
         self._log_fix = log_fix
         self._get_congestion_level = get_congestion_level
+        self._get_busy_share = get_busy_share
         self._reported_s = self._report_due_s = -math.inf
         self._report_count = 0
         self._report_error: str | None = None
@@ -74,4 +81,7 @@ class PositionReporter:
 
     def _compute_interval_s(self) -> float:
         factor = math.exp2(max(0, self._get_congestion_level() - _IDLE_LEVEL))
-        return min(factor * self._interval_s, self._interval_max_s)
+        weight = min(max((self._get_busy_share() - _QUIET_SHARE) / (_BUSY_SHARE - _QUIET_SHARE), 0), 1)
+        busy_interval_s = min(_BUSY_INTERVAL_S, _BUSY_FACTOR_MAX * self._interval_s)
+        interval_s = self._interval_s + weight * max(0, busy_interval_s - self._interval_s)
+        return min(factor * interval_s, self._interval_max_s)

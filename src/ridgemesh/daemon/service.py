@@ -262,6 +262,7 @@ class NodeService:
             self._get_congestion_level,
             config.overdue_after_s,
             mailbox.log_position,
+            mailbox.get_busy_share,
         )
         if config.gpsd:
             from ridgemesh.daemon.devices.gpsd import PositionTracker

@@ -1,5 +1,6 @@
 """Merges one sender's reports into a track, and breaks that at its gaps."""
 
+import heapq
 from collections.abc import Iterable, Iterator
 from operator import attrgetter
 from typing import NamedTuple
@@ -53,7 +54,7 @@ class TrackClock:
 
 
 def merge_reports(reports: Iterable[StoredReport], clock: TrackClock) -> list[Point]:
-    """Return the fixes of `reports` in order of time, and each logged one once."""
+    """Return each logged fix once, in order of time. Single positions keep their order in `reports`."""
     singles: list[Point] = []
     logged: dict[int, Point] = {}
     for report in reports:
@@ -65,7 +66,7 @@ def merge_reports(reports: Iterable[StoredReport], clock: TrackClock) -> list[Po
         for time_s, lat, lon in trail:
             if time_s not in logged:
                 logged[time_s] = Point(time_s, round(lat, 7), round(lon, 7), 0, 0, True)
-    return sorted([*singles, *logged.values()], key=attrgetter("time_s"))
+    return list(heapq.merge(singles, sorted(logged.values()), key=attrgetter("time_s")))
 
 
 def split_lines(points: Iterable[Point]) -> Iterator[list[Point]]:
@@ -73,7 +74,7 @@ def split_lines(points: Iterable[Point]) -> Iterator[list[Point]]:
     line: list[Point] = []
     for point in points:
         gap_s = GAP_S if point.is_logged or (line and line[-1].is_logged) else SINGLE_POSITION_GAP_S
-        if line and point.time_s - line[-1].time_s > gap_s:
+        if line and abs(point.time_s - line[-1].time_s) > gap_s:
             yield line
             line = []
         line.append(point)

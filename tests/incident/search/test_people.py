@@ -74,13 +74,13 @@ def test_member_that_declined_a_callout_is_not_overdue(simulation):
 
 def test_sign_out_prevails_over_a_report_with_a_fast_clock_and_no_handheld_signs_itself_out(simulation):
     day, handheld = simulation.coordinators[0], simulation.handhelds[0]
-    change_person(day, handheld, None, "Ana")
+    change_person(day, handheld, None, "Person1")
     handheld.host.utc_error_s = 86_400
     call_messenger(handheld, report_own_status, PersonStatus.DEPLOYED)
     simulation.advance_time(400)
-    assert read_states(simulation)[2] == ["Ana"]
+    assert read_states(simulation)[2] == ["Person1"]
     with pytest.raises(InputError, match="still out"):
-        change_person(day, handheld, None, "Ben")
+        change_person(day, handheld, None, "Person2")
     with pytest.raises(InputError, match="only as deployed or returning"):
         call_messenger(handheld, report_own_status, PersonStatus.SIGNED_OUT)
     change_person(day, handheld, "signed_out")

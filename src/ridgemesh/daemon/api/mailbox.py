@@ -195,6 +195,11 @@ class Mailbox:
     def log_position(self, request: Mapping[str, Any]) -> None:
         self._pass_track_fix(self.messenger.tracks.log_fix, request)
 
+    def get_busy_share(self) -> float:
+        """Return 0 without an uplink, when the radio has no estimate."""
+        network = self.messenger.context.network
+        return network.busy_share if network.has_uplink else 0.0
+
     def _pass_track_fix(
         self, handle_fix: Callable[[bytes, Location, float, float, float], None], request: Mapping[str, Any]
     ) -> bool:

@@ -22,6 +22,7 @@ SAMPLE_COUNT = 4000
 SWEEP_SPEED_MAX_M_PER_S = 3.0  # Nobody searches from a faster vehicle or an aircraft.
 
 _CANDIDATE_COUNT_MAX = 500_000
+_AXES = np.array([1, 1j])
 # The multiples of these fill a square evenly, and align with no pattern of parallel tracks.
 _SAMPLE_STEPS = np.array([0.7548776662466927, 0.5698402909980532])
 
@@ -39,8 +40,8 @@ class _Segment:
         figure, self._plane = project_geometry(shape.geometry)
         self._radius_m = shape.width_m / 2
         self._size = figure.area, figure.length * (shape.geometry.dimension is Dimension.LINE)
-        self._tree = shapely.STRtree(_create_samples(figure))
-        self._hours_s = np.full(len(self._tree), -math.inf)
+        self._samples = _create_samples(figure)
+        self._hours_s = np.full(len(self._samples), -math.inf)
         corners = np.reshape(figure.bounds, (2, 2)) + np.array([[-1], [1]]) * self._radius_m
         self.bounds = (self._plane.unproject_points(corners) * UNITS_PER_DEGREE).flatten().tolist()
 
@@ -52,9 +53,15 @@ class _Segment:
             lengths_m <= SWEEP_SPEED_MAX_M_PER_S * np.maximum(intervals_s, 5)
         )
         is_swept &= (lengths_m > 0) & (rows[:-1, 0] < HOUR_S)
-        steps = shapely.linestrings(np.stack([points[:-1], points[1:]], axis=1)[is_swept])
-        indexes = self._tree.query(steps, "dwithin", self._radius_m)[1]
-        self._hours_s[indexes] = np.maximum(self._hours_s[indexes], chunk.start_s)
+        starts, steps = points[:-1][is_swept], np.diff(points, axis=0)[is_swept]
+        lower, upper = points.min(axis=0) - self._radius_m, points.max(axis=0) + self._radius_m
+        is_inside = np.all((lower <= self._samples) & (self._samples <= upper), axis=1)
+        indexes = np.flatnonzero(is_inside & (self._hours_s < chunk.start_s))
+        # With complex coordinates, the real part of the quotient is the projection on each step.
+        offsets = (self._samples[indexes] @ _AXES)[:, None] - starts @ _AXES
+        shares = np.clip((offsets / (steps @ _AXES)).real, 0, 1)
+        is_near = np.abs(offsets - shares * (steps @ _AXES)) <= self._radius_m
+        self._hours_s[indexes[is_near.any(axis=1)]] = chunk.start_s
 
     def measure_coverage(self, since_s: float) -> SegmentCoverage:
         return SegmentCoverage(float(np.mean(self._hours_s + HOUR_S > since_s)), *self._size)
@@ -120,6 +127,6 @@ def _create_samples(figure: Any) -> Any:
         count = min(round(SAMPLE_COUNT * np.prod(corner - origin) / figure.area), _CANDIDATE_COUNT_MAX)
         points = origin + (np.arange(count)[:, None] * _SAMPLE_STEPS + 0.5) % 1 * (corner - origin)
         if len(points := points[shapely.contains_xy(figure, points[:, 0], points[:, 1])]):
-            return shapely.points(points)
+            return points
     vertices = shapely.segmentize(figure, max(figure.length / SAMPLE_COUNT, 0.01))
-    return shapely.points(shapely.get_coordinates(vertices))
+    return shapely.get_coordinates(vertices)

@@ -2,6 +2,7 @@
 
 import sqlite3
 from collections.abc import Iterator, Sequence
+from operator import attrgetter
 from typing import Any, NamedTuple
 
 from ridgemesh.messaging.model import PayloadType
@@ -100,7 +101,7 @@ class TrackReader:
         store, (since_s, until_s) = MessageStore(self._database), self._period_s
         is_own = sender == self._own_address
         points = list_own_points(store, since_s) if is_own else list_received_points(store, sender, since_s)
-        return [point for point in points if point.time_s < until_s]
+        return sorted((point for point in points if point.time_s < until_s), key=attrgetter("time_s"))
 
     def generate_labeled_points(self) -> Iterator[tuple[bytes, str, str, Point]]:
         """Yield the sender, kind, text and point of each SOS, emergency position and point of interest."""
