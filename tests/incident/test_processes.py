@@ -185,9 +185,9 @@ def test_one_coordinator_feeds_a_shared_server_and_another_takes_over(tmp_path, 
         "location": {"lat": 46, "lon": 7},
         "fix_time_s": time.time(),
     }
-    active.client.send_message(request)  # The lease holder lacks its own position, so its peer forwards it.
+    active.client.send_message(request)
     wait_until(lambda: count_events(active.layout.directory.name))
     time.sleep(2)
-    assert count_events("handheld0") == 1
+    assert count_events("handheld0") == count_events(active.layout.directory.name) == 1
     active.kill_node()
     wait_until(lambda: count_events("handheld0") == 2)

@@ -6,13 +6,14 @@ from contextlib import suppress
 from hashlib import sha256
 
 from ridgemesh.core.errors import StorageError
-from ridgemesh.crypto.roster import Member, Role
+from ridgemesh.crypto.roster import Member
 from ridgemesh.incident.streams.arbiter import ArbitratingReplica
 from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.store.positions import (
     FeedFix,
     Position,
     count_private_position_senders,
+    find_own_feed_fix,
     list_feed_fixes,
 )
 
@@ -73,16 +74,20 @@ class MemberPositions:
         if context.roster.number != self._roster_number:
             self._positions, self._row_id, self._roster_number = {}, 0, context.roster.number
         newest_messages = context.store.list_inbox(limit=1)
-        for fix in list_feed_fixes(context.store, self._row_id, context.incident_log is not None):
+        fixes = list_feed_fixes(context.store, self._row_id, context.incident_log is not None)
+        if context.incident_log and (own_fix := find_own_feed_fix(context.store, context.identity.address)):
+            fixes.append(own_fix)
+        for fix in fixes:
             if member := context.find_member(fix.position.address):
                 self._positions[member.address], self.fixes[member.address] = (member, fix.position), fix
         self._row_id = newest_messages[0].row_id if newest_messages else 0
         return self._positions
 
     def list_forwarded_positions(self, is_log_forwarded: bool) -> list[tuple[Member, Position]]:
-        """Return the last read positions. A coordinator's needs no lease: the holder lacks its own."""
-        has_all = is_log_forwarded or self._context.incident_log is None
-        return [entry for entry in self._positions.values() if has_all or entry[0].role is not Role.HANDHELD]
+        """Return the last read positions, of which a coordinator forwards none without the lease."""
+        return (
+            list(self._positions.values()) if is_log_forwarded or self._context.incident_log is None else []
+        )
 
     def count_private_senders(self) -> int | None:
         """Return how many senders have lately reported to this coordinator alone, which no feed forwards."""

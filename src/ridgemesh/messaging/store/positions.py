@@ -5,7 +5,7 @@ from dataclasses import replace
 from typing import NamedTuple
 
 from ridgemesh.crypto.roster import Roster
-from ridgemesh.messaging.model import Location
+from ridgemesh.messaging.model import COMMAND_RECIPIENT, Location
 from ridgemesh.messaging.store.checksums import format_checked_columns
 from ridgemesh.messaging.store.messages import MessageStore, verify_row
 from ridgemesh.messaging.store.track_log import find_newest_fix
@@ -67,6 +67,17 @@ def list_feed_fixes(store: MessageStore, after_row_id: int, is_shared_only: bool
     return [
         FeedFix(Position(row[0], _parse_location(row), row["fixed_at_s"]), row[1], row[2]) for row in rows
     ]
+
+
+def find_own_feed_fix(store: MessageStore, own_address: bytes) -> FeedFix | None:
+    """Return the newest position that this node has sent to `command`."""
+    rows = store.execute_statement(
+        f"SELECT created_at_s - clock_offset_s, {_SENT_COLUMNS} FROM outbox"
+        " WHERE fix_order_key IS NOT NULL AND +recipient = ? ORDER BY fix_order_key DESC LIMIT 1",
+        COMMAND_RECIPIENT,
+    )
+    fixes = ((Position(own_address, _parse_location(row), row["fixed_at_s"]), row[0]) for row in rows)
+    return next((FeedFix(position, position.fixed_at_s, steady_s) for position, steady_s in fixes), None)
 
 
 def count_private_position_senders(store: MessageStore, after_steady_s: float) -> int:
