@@ -394,11 +394,11 @@ def test_long_texts_need_no_request_unless_a_datagram_is_lost(monkeypatch, lost_
 @pytest.mark.slow
 def test_no_batch_is_sent_while_the_uplink_is_congested():
     simulation, source, absent = start_slow_catch_up(0.01)
-    is_congested = source.node._send_queue._is_congested = Mock(return_value=True)
-    simulation.wait_until(lambda: is_congested.called)
+    count_unsent_bytes = source.host.count_unsent_bytes = Mock(return_value=2000)
+    simulation.wait_until(lambda: count_unsent_bytes.called)
     simulation.advance_time(1)
     assert get_log(absent).read_head().row_id == 0
-    is_congested.return_value = False
+    count_unsent_bytes.return_value = 0
     simulation.wait_until(lambda: get_log(absent).read_head().row_id == 1000, timeout_s=5)
 
 

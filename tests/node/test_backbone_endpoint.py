@@ -50,6 +50,9 @@ class Host:
         self.backbone.call_later(LATENCY_S, self.backbone.hub.add_connection, self.connection_id)
         self.backbone.call_later(LATENCY_S, lambda now_s: self.node.handle_uplink_connected(now_s))
 
+    def count_unsent_bytes(self):
+        return 0
+
     def is_congested(self):
         return False
 

@@ -1,7 +1,9 @@
 """Replication waits behind a coordinator's other datagrams."""
 
+import socket
 from unittest.mock import Mock
 
+from ridgemesh.daemon.connection import count_unsent_bytes
 from ridgemesh.node.send_queue import SendQueue
 
 
@@ -13,9 +15,10 @@ def test_later_proofs_overtake_replication_on_a_congested_uplink():
         free_counts[0] -= 1
 
     session = Mock(is_ready=True, send_packet=record_datagram)
-    queue = SendQueue(
-        session, lambda: free_counts[0] <= 0, lambda _, content, now_s: record_datagram(content)
+    uplink = Mock(
+        is_congested=lambda: free_counts[0] <= 0, count_unsent_bytes=lambda: 9999 * (free_counts[0] <= 0)
     )
+    queue = SendQueue(session, uplink, lambda _, content, now_s: record_datagram(content))
     queue.add_bulk_datagram(1, "batch 1", 0)
     queue.add_bulk_datagram(1, "batch 2", 0)
     queue.send_packet("proof 1")
@@ -29,3 +32,19 @@ def test_later_proofs_overtake_replication_on_a_congested_uplink():
     free_counts[0] = 5
     queue.handle_timer(queue.timer_s)
     assert sent[3:] == ["proof 3", "batch 2"] and not queue.is_backlogged(3)
+
+
+def test_replication_leaves_a_socket_that_does_not_drain_almost_empty():
+    with socket.create_server(("127.0.0.1", 0)) as server:
+        server.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+        with socket.create_connection(server.getsockname()) as connection:
+            connection.setblocking(False)
+            transport = Mock(get_write_buffer_size=lambda: 0, get_extra_info=lambda name: connection)
+            uplink = Mock(
+                is_congested=lambda: False, count_unsent_bytes=lambda: count_unsent_bytes(transport)
+            )
+            queue = SendQueue(Mock(is_ready=True), uplink, lambda _, content, now_s: connection.send(content))
+            for index in range(1000):
+                queue.add_bulk_datagram(1, bytes(500), 0)
+                queue.handle_timer(index / 200)
+            assert 1024 <= count_unsent_bytes(transport) < 1524 and queue.is_backlogged(5)

@@ -262,6 +262,9 @@ class SessionDriver:
         self.attempt_count += 1
         self._hub_index = hub_index
 
+    def count_unsent_bytes(self):
+        return 0
+
     def is_congested(self):
         return False
 

@@ -142,6 +142,9 @@ class UplinkPort(Protocol):
     def is_congested(self) -> bool:
         """Return whether the socket's buffer is full, so that a few more writes would be dropped."""
 
+    def count_unsent_bytes(self) -> int:
+        """Return how much a further write would wait behind, in the process and in the socket."""
+
     def open_connection(self, hub_index: int) -> None:
         """Abandon any connection and start a new one.
 

@@ -1,9 +1,11 @@
 """A TCP connection with bounded buffers and bounded work per event loop turn."""
 
 import asyncio
+import fcntl
 import socket
 import struct
 from collections.abc import Callable
+from contextlib import suppress
 from typing import cast
 
 from ridgemesh.core.errors import InputError
@@ -12,6 +14,7 @@ from ridgemesh.node.config import TcpAddress
 READ_SIZE_BYTES = 4096
 
 _KEEPALIVE_OPTIONS = {"TCP_KEEPIDLE": 10, "TCP_KEEPINTVL": 5, "TCP_KEEPCNT": 3, "TCP_USER_TIMEOUT": 25_000}
+_SIOCOUTQNSD = 0x894B
 _STALL_RETRANSMISSION_COUNT = 3  # 1.4 s with the shortest timeout.
 
 
@@ -48,6 +51,16 @@ def is_connection_stalled(connection: socket.socket) -> bool:
         return False
     _, _, retransmission_count = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 3)
     return retransmission_count >= _STALL_RETRANSMISSION_COUNT
+
+
+def count_unsent_bytes(transport: asyncio.Transport) -> int:
+    """Only Linux reports the part that is in the socket's buffer."""
+    size_bytes = transport.get_write_buffer_size()
+    with suppress(OSError, ValueError):
+        size_bytes += struct.unpack("i", fcntl.ioctl(get_socket(transport).fileno(), _SIOCOUTQNSD, bytes(4)))[
+            0
+        ]
+    return size_bytes
 
 
 def disable_linger(connection: socket.socket) -> None:

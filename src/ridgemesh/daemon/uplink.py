@@ -14,7 +14,7 @@ from ridgemesh.backbone.announce import create_announce
 from ridgemesh.backbone.framing import encode_frame
 from ridgemesh.backbone.packet import create_path_request
 from ridgemesh.crypto.identity import Identity, generate_identity
-from ridgemesh.daemon.connection import BoundedConnection
+from ridgemesh.daemon.connection import BoundedConnection, count_unsent_bytes
 from ridgemesh.daemon.driver import NodeDriver
 from ridgemesh.daemon.read_coalescer import ReadCoalescer
 from ridgemesh.daemon.receive_window import ReceiveWindow
@@ -126,6 +126,10 @@ class TcpUplink:
     def is_congested(self) -> bool:
         transport = self._connection and self._connection.transport
         return bool(transport and transport.get_write_buffer_size())
+
+    def count_unsent_bytes(self) -> int:
+        transport = self._connection and self._connection.transport
+        return count_unsent_bytes(transport) if transport else 0
 
     def get_connected_hub(self) -> str | None:
         connection = self._connection

@@ -66,7 +66,7 @@ class CoordinatorNode(BackboneEndpointNode):
         membership = context.membership
         assert membership is not None and context.uplink is not None and context.endpoint is not None
         roster, short_address = membership.roster, membership.short_address
-        self._send_queue = SendQueue(self._session, context.uplink.is_congested, self._send_log_datagram)
+        self._send_queue = SendQueue(self._session, context.uplink, self._send_log_datagram)
         self._channel = MemberChannel(
             identity=context.identity,
             short_address=short_address,

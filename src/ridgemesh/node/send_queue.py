@@ -6,8 +6,10 @@ from collections.abc import Callable
 
 from ridgemesh.backbone.packet import BackbonePacket
 from ridgemesh.backbone.session import UplinkSession
+from ridgemesh.core.ports import UplinkPort
 
-_POLL_INTERVAL_S = 0.01
+_POLL_INTERVAL_S = 0.005
+_UNSENT_BYTES_MAX = 1024  # Replication adds nothing to this much, which takes 0.13 s at 64 kbit/s.
 _COUNT_MAX = 4096  # In each queue. Every sender repeats what is dropped.
 _BULK_COUNT_PER_TURN = 64
 _BACKLOG_AGE_S = 2.0
@@ -20,14 +22,10 @@ class SendQueue:
     def __init__(
         self,
         session: UplinkSession,
-        is_congested: Callable[[], bool],
+        uplink: UplinkPort,
         send_bulk_datagram: Callable[[int, bytes, float], object],
     ) -> None:
-        self._session, self._is_congested, self._send_bulk_datagram = (
-            session,
-            is_congested,
-            send_bulk_datagram,
-        )
+        self._session, self._uplink, self._send_bulk_datagram = session, uplink, send_bulk_datagram
         self._packets: deque[BackbonePacket] = deque(maxlen=_COUNT_MAX)
         self._bulk_datagrams: deque[tuple[float, int, bytes]] = deque(maxlen=_COUNT_MAX)
         self._due_s = -math.inf
@@ -40,7 +38,7 @@ class SendQueue:
         return bool(self._bulk_datagrams) and now_s > self._bulk_datagrams[0][0] + _BACKLOG_AGE_S
 
     def send_packet(self, packet: BackbonePacket) -> bool:
-        if self._session.is_ready and (self._packets or self._is_congested()):
+        if self._session.is_ready and (self._packets or self._uplink.is_congested()):
             self._packets.append(packet)
             return True
         return self._session.send_packet(packet)
@@ -55,13 +53,14 @@ class SendQueue:
         if not self._session.is_ready:
             self._packets.clear()
             self._bulk_datagrams.clear()
-        while self._packets and not self._is_congested():
+        while self._packets and not self._uplink.is_congested():
             self._session.send_packet(self._packets.popleft())
         for _ in range(min(len(self._bulk_datagrams), _BULK_COUNT_PER_TURN)):
-            if self._packets or self._is_congested():
+            if self._packets or self._uplink.count_unsent_bytes() >= _UNSENT_BYTES_MAX:
+                self._due_s = now_s + _POLL_INTERVAL_S
                 break
             added_at_s, recipient, content = self._bulk_datagrams.popleft()
             if now_s < added_at_s + _AGE_S_MAX:
                 self._send_bulk_datagram(recipient, content, now_s)
-        if self._is_congested():
+        if self._packets:
             self._due_s = now_s + _POLL_INTERVAL_S

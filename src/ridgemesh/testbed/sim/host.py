@@ -202,7 +202,10 @@ class SimulatedHost:
         self._connection = self.backbones[hub_index].open_connection(self.name, self)
 
     def is_congested(self) -> bool:
-        return self._connection is not None and self._connection.unsent_bytes > SEND_BUFFER_BYTES
+        return self.count_unsent_bytes() > SEND_BUFFER_BYTES
+
+    def count_unsent_bytes(self) -> int:
+        return int(self._connection.unsent_bytes) if self._connection else 0
 
     def poll_hub(self, hub_index: int) -> bool:
         was_reachable = self._hub_poll_results.get(hub_index, False)
