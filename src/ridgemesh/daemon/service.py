@@ -26,12 +26,12 @@ from ridgemesh.daemon.api.routes import NodeApi
 from ridgemesh.daemon.devices.factory import create_modem
 from ridgemesh.daemon.driver import NodeDriver
 from ridgemesh.daemon.flash import FileFlash
+from ridgemesh.daemon.log_store_file import open_log_store
 from ridgemesh.daemon.port_file import PortFile
 from ridgemesh.daemon.schema import API_HOST
 from ridgemesh.daemon.tasks import wait_for_first, wait_for_stop_signal
 from ridgemesh.daemon.uplink import TcpUplink
 from ridgemesh.daemon.watchdog import run_watchdog
-from ridgemesh.gateway.log_store.store import DEFAULT_STORE_BYTES
 from ridgemesh.node.config import ENDPOINT_ROLES, ROUTER_ROLES
 from ridgemesh.node.context import EndpointPorts, NodeContext
 from ridgemesh.node.custody import get_custody_bytes
@@ -208,7 +208,9 @@ class NodeService:
         flash = log_flash = endpoint = None
         if config.role is Role.GATEWAY:
             flash = resources.enter_context(closing(FileFlash(layout.flash)))
-            log_flash = resources.enter_context(closing(FileFlash(layout.log_store, DEFAULT_STORE_BYTES)))
+            log_flash = resources.enter_context(
+                closing(open_log_store(layout.state_directory, config.log_store_mib))
+            )
         custody_flash = None
         if size_bytes := get_custody_bytes(config.role):
             custody_flash = resources.enter_context(closing(FileFlash(layout.custody_store, size_bytes)))

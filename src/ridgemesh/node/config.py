@@ -54,6 +54,7 @@ class NodeConfig:
     overdue_after_s: float = 1800
     state_budget_bytes: int = DEFAULT_STATE_BUDGET_BYTES
     memory_limit_mib: int = 96
+    log_store_mib: int = 32
     watchdog_timeout_s: float = 30
     is_call_sign_public: bool = False
     gpsd: TcpAddress | None = None

@@ -30,7 +30,6 @@ class NodeLayout:
         self.state_directory = directory / "state"
         self.database = self.state_directory / "messages.sqlite"
         self.flash = self.state_directory / "flash.bin"
-        self.log_store = self.state_directory / "log.bin"
         self.custody_store = self.state_directory / "bundles.bin"
 
     def check_provisioned(self) -> None:

@@ -192,6 +192,9 @@ SETTINGS = (
         "limits.memory_limit_mib", _create_range(64, 2**20), "OS limit on process data memory.", ROUTER_ROLES
     ),
     Setting(
+        "limits.log_store_mib", _create_range(4, 1024), "Size of the incident log's store.", (Role.GATEWAY,)
+    ),
+    Setting(
         "limits.watchdog_timeout_s", _create_range(0.5, 3600.0), "A stall of this length ends the process."
     ),
     Setting("position.gpsd", _Line, 'gpsd, usually "127.0.0.1:2947".', ENDPOINT_ROLES, parse_tcp_address),

@@ -8,6 +8,7 @@ import struct
 from collections.abc import Iterator
 from zlib import crc32
 
+from ridgemesh.core.errors import StorageError
 from ridgemesh.core.ports import Flash
 from ridgemesh.gateway.whitelist.journal import CHECKSUM_BYTES, append_checksum, has_valid_checksum
 
@@ -67,6 +68,20 @@ class PartRing:
         start, end = max(start_position, self.start_position), min(end_position, self.end_position)
         for page_number in reversed(range(start // PAGE_BYTES, -(-end // PAGE_BYTES)) if start < end else ()):
             yield from (item for item in reversed(self._read_page(page_number)) if start <= item[0] < end)
+
+    def copy_pages(self, target: "PartRing") -> None:
+        """Fill the empty `target`, which may have fewer pages if it can omit only released ones."""
+        target.end_position, target.released_position = self.end_position, self.released_position
+        if target.start_position > max(self.released_position, self.start_position):
+            unreleased_bytes = self.end_position - self.released_position
+            raise StorageError(
+                f"no two coordinators have {unreleased_bytes} bytes, which exceed the new size"
+            )
+        for position in range(max(self.start_position, target.start_position), self.end_position, PAGE_BYTES):
+            target._flash.write(
+                target._get_offset(position), self._flash.read(self._get_offset(position), PAGE_BYTES)
+            )
+        target._flash.sync()
 
     def _get_next_position(self, size_bytes: int) -> int:
         free_bytes = -self.end_position % PAGE_BYTES

@@ -41,6 +41,21 @@ def parse_request(content: bytes) -> StoreRequest:
     return request
 
 
+def _open_areas(flash: Flash) -> tuple[CheckpointSlots, PartRing]:
+    slot_bytes = flash.size_bytes // _CHECKPOINT_SHARE
+    page_count = (flash.size_bytes - 2 * slot_bytes) // PAGE_BYTES
+    return CheckpointSlots(flash, slot_bytes), PartRing(flash, 2 * slot_bytes, page_count)
+
+
+def copy_store(source: Flash, target: Flash) -> None:
+    """Fill the empty `target`, which has another size. Raise `StorageError` if that would lose anything."""
+    (slots, ring), (target_slots, target_ring) = _open_areas(source), _open_areas(target)
+    size_bytes = slots.label.size_bytes
+    if size_bytes and target_slots.write_chunk(slots.label, 0, slots.read_chunk(0, size_bytes)) < size_bytes:
+        raise StorageError(f"the checkpoint of {size_bytes} bytes exceeds {target_slots.capacity_bytes=}")
+    ring.copy_pages(target_ring)
+
+
 class LogStore:
     """Overwrites a part only after two coordinators have stated that their disks have its entries.
 
@@ -110,11 +125,8 @@ class LogStore:
         }
 
     def _open_flash(self) -> None:
-        slot_bytes = self._flash.size_bytes // _CHECKPOINT_SHARE
-        page_count = (self._flash.size_bytes - 2 * slot_bytes) // PAGE_BYTES
         with suppress(StorageError):
-            self._slots = CheckpointSlots(self._flash, slot_bytes)
-            self._ring = PartRing(self._flash, 2 * slot_bytes, page_count)
+            self._slots, self._ring = _open_areas(self._flash)
 
     def _record_holder(self, ring: PartRing, coordinator: int, position: int) -> None:
         if self._roster.get_role(self._holder) is None:  # Nobody can fetch from a revoked coordinator.
