@@ -39,8 +39,10 @@ from ridgemesh.node.member_transport import DELIVERY_ID_COUNT_MAX, MemberTranspo
 
 # A gateway transmits the first of several owners' replies. The delay gives each retry another winner.
 _COMPETING_REPLY_DELAY_S_MAX = 0.5
-_GROUP_SIZE_MAX = 128  # About 0.25 s of CPU time, beside which a sync of 30 ms costs little.
-_QUEUED_COUNT_MAX = 2 * _GROUP_SIZE_MAX  # A further routine envelope gets the result BUSY.
+_GROUP_SIZE_MAX = 32  # About 50 ms of CPU time, in which the socket is not read.
+# A further routine envelope gets the result BUSY while this many wait, or the oldest for this long. It would
+# otherwise time out at its gateway, and another owner would repeat the work.
+_QUEUED_COUNT_MAX, _QUEUE_DELAY_S_MAX = 256, 0.3
 _BUSY_RETRY_DELAY_S = 1
 # A commit waits until nothing has arrived for the first time, or for at most the second. Overload then queues
 # here, where it can be refused, and not in the socket, where results and emergencies would wait behind it.
@@ -54,6 +56,7 @@ _PROOF_COUNT_MAX = 2  # Of one message. A sender that asks again may not accept 
 class _Request:
     gateway: int
     delivery: Delivery
+    received_at_s: float
     replies: list[Packet] = field(default_factory=list)
     keys: list[bytes] = field(default_factory=list)  # Of the log entry that a proof among `replies` confirms.
     is_rejected: bool = False
@@ -167,15 +170,20 @@ class CommandTransport(MemberTransport):
         )
         if not is_envelope or key in self._delivery_ids:
             super()._receive_delivery(sender, delivery, now_s)
-        elif len(self._requests) < _QUEUED_COUNT_MAX or packet.is_emergency or key in self._requests:
-            if key not in self._requests or not delivery.flags & DeliveryFlag.COPY:
-                self._requests[key] = _Request(sender, delivery)
+        elif self._has_room(now_s) or packet.is_emergency or key in self._requests:
+            request = self._requests.setdefault(key, _Request(sender, delivery, now_s))
+            if not delivery.flags & DeliveryFlag.COPY:
+                request.delivery = delivery
         else:
             result = DeliveryResult(delivery.delivery_id, COMMAND_ADDRESS, Result.BUSY, _BUSY_RETRY_DELAY_S)
             self._channel.send_message(sender, MessageType.DELIVERY_RESULT, result.encode(), now_s)
 
+    def _has_room(self, now_s: float) -> bool:
+        oldest_s = next((request.received_at_s for request in self._requests.values()), now_s)
+        return len(self._requests) < _QUEUED_COUNT_MAX and now_s < oldest_s + _QUEUE_DELAY_S_MAX
+
     def _commit_group(self, now_s: float) -> None:
-        """The driver reads the socket between two calls, so a slower disk makes larger groups."""
+        """The driver reads the socket between two calls, so a higher load makes larger groups."""
         keys = sorted(self._requests, key=lambda key: not self._requests[key].delivery.packet.is_emergency)
         requests = [self._requests.pop(key) for key in keys[:_GROUP_SIZE_MAX]]
         self._commit_due_s, self._gathering_end_s = now_s if self._requests else math.inf, math.inf
