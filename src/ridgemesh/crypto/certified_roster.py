@@ -69,7 +69,11 @@ class CertifiedRoster(Roster):
         self._follow_statement()
 
     def __copy__(self) -> "CertifiedRoster":
-        return CertifiedRoster(self.founding, copy(self.register), self.own_short_address, self._has_archive)
+        roster = CertifiedRoster(
+            self.founding, copy(self.register), self.own_short_address, self._has_archive
+        )
+        roster.get_utc_s = self.get_utc_s
+        return roster
 
     def __iter__(self) -> Iterator[Member]:
         yield from super().__iter__()

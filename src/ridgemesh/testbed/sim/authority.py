@@ -1,11 +1,13 @@
 """Publication of roster changes in a simulated district."""
 
+from collections.abc import Iterable
 from copy import copy
 
 from ridgemesh.crypto.certified_roster import CertifiedRoster
 from ridgemesh.crypto.key_chain import KeyGrant, derive_district_key, wrap_grant
 from ridgemesh.crypto.roster import Roster
-from ridgemesh.crypto.roster_changes import get_update, sign_change, sign_command_key
+from ridgemesh.crypto.roster_changes import get_update, parse_addition, sign_change, sign_command_key
+from ridgemesh.crypto.roster_format import ChangeType
 from ridgemesh.node.certificates.updater import StatementUpdater
 from ridgemesh.provisioning.issuer import Issuer
 from ridgemesh.provisioning.update_file import encode_update_file, parse_update_file
@@ -22,14 +24,37 @@ def publish_changes(district: ScenarioDistrict, host: SimulatedHost, *changes: b
 
 
 def sign_changes(district: ScenarioDistrict, roster: Roster, *changes: bytes) -> None:
-    for change in changes:
-        sign_change(roster, district.authority, change)
-    sign_command_key(roster, district.authority)
+    if isinstance(roster, CertifiedRoster):
+        _issue_changes(district, roster, changes)
+    else:
+        for change in changes:
+            sign_change(roster, district.authority, change)
+        sign_command_key(roster, district.authority)
     district.added_addresses.update(m.address for m in roster if not district.is_member_address(m.address))
+
+
+def _issue_changes(district: ScenarioDistrict, roster: CertifiedRoster, changes: Iterable[bytes]) -> None:
+    """Sign the certificates and statements that have the effect of the serial `changes`."""
+    roster.own_short_address = 0
+    issuer, revoked_addresses = Issuer(district.authority, roster), []
+    for change in changes:
+        if change[0] == ChangeType.ADDITION:
+            issuer.certify_member(parse_addition(change, 0))
+        elif change[0] == ChangeType.REVOCATION:
+            revoked_addresses.append(int.from_bytes(change[1:]))
+        elif change[0] == ChangeType.KEY_REPLACEMENT:
+            issuer.replace_key(revoked_addresses, roster.time_s)
+            revoked_addresses = []
+    if revoked_addresses:
+        issuer.replace_key(revoked_addresses, roster.time_s)
+    issuer.complete_statement(roster.time_s)
 
 
 def publish_roster(district: ScenarioDistrict, host: SimulatedHost, roster: Roster) -> None:
     assert host.node is not None and host.node.updater is not None
+    if isinstance(roster, CertifiedRoster):
+        publish_snapshot(district, host, Issuer(district.authority, roster))
+        return
     updater = host.node.updater
     for number in range(updater.membership.roster.number + 1, roster.number + 1):
         updater.apply_update(get_update(roster, number) or b"", host.now_s)
