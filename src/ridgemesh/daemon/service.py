@@ -52,6 +52,7 @@ from ridgemesh.node.files import (
 )
 from ridgemesh.node.layout import NodeLayout, read_api_token
 from ridgemesh.node.memory import measure_status
+from ridgemesh.node.remote.settings import SettingsControl
 
 # Modules that only some nodes use are imported where they are needed, to keep an idle node small.
 if TYPE_CHECKING:
@@ -240,6 +241,7 @@ class NodeService:
             uplink=self._uplink,
             flash=flash,
             log_flash=log_flash,
+            control=SettingsControl(layout.config, config, self._provisioned.is_on_trial),
             get_utc_s=time.time if config.role is Role.GATEWAY else float,
             custody_flash=custody_flash,
             read_presigned_announces=partial(read_presigned_announces, layout),

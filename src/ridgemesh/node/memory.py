@@ -85,7 +85,9 @@ def _collect_objects(pending: list[Any], visited_ids: set[int]) -> list[Any]:
 
 def _iterate_static_data(types: set[type]) -> Iterator[object]:
     """Yield the containers that are attributes of this package's `types` or globals of their modules."""
-    own_types = [value for value in types if value.__module__.startswith("ridgemesh.")]
+    own_types = {
+        base for value in types for base in value.__mro__ if base.__module__.startswith("ridgemesh.")
+    }
     for namespace in *own_types, *{sys.modules[value.__module__] for value in own_types}:
         for name, value in vars(namespace).items():
             if type(value) in _DATA_TYPES and not name.startswith("__"):

@@ -1,14 +1,19 @@
 """Remote commands from a coordinator to a relay or gateway."""
 
+from contextlib import ExitStack
 from dataclasses import replace
+from pathlib import Path
 
 import pytest
 from support.certificates import CertifiedDistrict
+from support.commands import ROSTER, run_directory, run_hub, run_line
+from support.processes import wait_until
 from support.simulation import call_node
 
 from ridgemesh.core.errors import InputError
 from ridgemesh.crypto.roster import Role
 from ridgemesh.node.config_file import format_config, parse_config, parse_shared_config
+from ridgemesh.node.directory import load_node
 from ridgemesh.node.factory import create_node
 from ridgemesh.node.remote.executor import TRIAL_S, CommandExecutor
 from ridgemesh.node.remote.messages import RemoteAction, RemoteCommand, sign_message
@@ -169,3 +174,20 @@ def test_setting_that_a_trial_cannot_make_safe_is_refused(tmp_path, settings, ex
     with pytest.raises(InputError, match=expected_message):
         control.prepare_trial(settings)
     assert list(tmp_path.iterdir()) == []
+
+
+@pytest.mark.slow
+def test_real_gateway_restarts_with_a_new_setting(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setenv("RIDGEMESH_CERTIFICATES", "1")
+    Path("roster.csv").write_text(ROSTER)
+    with ExitStack() as stack:
+        run_line(
+            f"provision roster.csv d --hub {stack.enter_context(run_hub())} --modem kiss+serial://{tmp_path}/tnc"
+        )
+        clients = [stack.enter_context(run_directory(name)) for name in ("base", "north")]
+        wait_until(lambda: clients[1].get_status()["uplink"]["phase"] == "online")
+        output = run_line("network -n d/nodes/base --restart north --set radio.duty_cycle_percent=50")
+    assert (
+        output == "North: done\n" and load_node(Path("d/nodes/north")).config.radio.duty_cycle_percent == 50
+    )
