@@ -7,6 +7,7 @@ from ridgemesh.cli.network import _format_router
 from ridgemesh.messaging.model import MessageStatus
 from ridgemesh.node.planning import demand
 from ridgemesh.node.planning.messages import PlanOrder, encode_order
+from ridgemesh.node.planning.reporter import PlanReporter
 from ridgemesh.radio.access.cells.plan import Appointment, RelayPlan
 
 LINKS = [
@@ -132,3 +133,85 @@ def test_relay_ignores_orders_that_it_must_not_follow():
         assert send_order(encode_order(order)) == share
     assert send_order(encode_order(PlanOrder(timebase_id, newer))[:-1]) == share
     assert send_order(encode_order(PlanOrder(timebase_id, newer))) == newer
+
+
+def create_standby_district(**options):
+    district = create_simulation(links=LINKS, radio={"frequency_count": 8}, startup_s=400, **options)
+    assert list_modes(district) == ["contention"] * 4
+    return district
+
+
+def start_cells(district):
+    """Send 1,800 texts an hour for two minutes."""
+    exchange_texts(district, 20, 6)
+    district.wait_until(lambda: list_modes(district) == ["cell"] * 4, 60)
+
+
+@pytest.mark.slow
+def test_load_starts_the_plan_on_standby_and_no_former_child_counts_as_lost():
+    district = create_standby_district()
+    shares = [node.node.radio.plan for node in district.relays]
+    start_cells(district)
+    assert [node.node.radio.plan._replace(is_standby=True) for node in district.relays] == shares
+    exchange_texts(district, 12, 30)
+    records = call_node(district.coordinators[0], district.coordinators[0].node.list_health_records)
+    assert {record["state"] for record in records} == {"up"}
+
+
+@pytest.mark.slow
+def test_relay_without_a_share_follows_the_start(monkeypatch):
+    district = create_standby_district()
+    relay = district.relays[0]
+    monkeypatch.setattr(PlanReporter, "_is_applicable", lambda self, order, radio: False)
+    district.crash_node(relay)
+    district.restart_node(relay)
+    district.advance_time(200)
+    start_cells(district)
+    assert relay.node.radio.plan.version == 0
+    exchange_texts(district, 2, 30)
+    district.assert_promises_kept()
+
+
+@pytest.mark.slow
+def test_modem_that_is_slower_than_its_settings_prevents_cells():
+    district = create_standby_district(extra_preamble_s=0.15)
+    exchange_texts(district, 40, 8)
+    district.advance_time(900)
+    status = district.coordinators[0].get_node_status()["cell_plan"]
+    assert status["state"] == "unsupported" and "gateway0" in status["unsupported"]
+    assert list_modes(district) == ["contention"] * 4
+
+
+@pytest.mark.slow
+def test_gateway_keeps_its_cell_when_its_uplink_returns(busy_district):
+    gateway = busy_district.gateways[1]
+    busy_district.apply_event("uplink_outage", node=gateway, duration_s=300)
+    busy_district.wait_until(lambda: gateway.node.radio.parent and gateway.node.radio.has_uplink, 290)
+    exchange_texts(busy_district, 1, 0)
+    busy_district.wait_until(lambda: not gateway.node.radio.parent, 400)
+    for _ in range(30):
+        assert list_modes(busy_district)[1] == "cell"
+        busy_district.advance_time(5)
+    exchange_texts(busy_district, 1, 0)
+
+
+@pytest.mark.slow
+def test_handhelds_reach_each_other_while_all_uplinks_are_lost(busy_district):
+    for gateway in busy_district.gateways:
+        busy_district.apply_event("uplink_outage", node=gateway, duration_s=900)
+    busy_district.advance_time(300)
+    sender, recipient, _ = busy_district.handhelds
+    message_id = sender.send_text(recipient.address, "Text without an uplink")
+    busy_district.wait_until(lambda: sender.get_status(message_id) is MessageStatus.DELIVERED, 300)
+    busy_district.advance_time(600)
+    exchange_texts(busy_district, 12, 30)
+    assert list_modes(busy_district) == ["cell"] * 4
+
+
+@pytest.mark.slow
+def test_branch_leaves_a_relay_that_receives_nothing(busy_district):
+    links = [[name, "relay0", -30, 1, 20, 0] for name in ("gateway0", "relay1", "handheld2")]
+    busy_district.apply_event("set_links", node="relay0", links=links)
+    handheld = busy_district.handhelds[0]
+    message_id = handheld.send_text(busy_district.coordinators[0].address, "Text from the branch")
+    busy_district.wait_until(lambda: handheld.get_status(message_id) is MessageStatus.DELIVERED, 300)

@@ -14,7 +14,12 @@ from ridgemesh.radio.access.cells.plan import (
 )
 from ridgemesh.radio.access.cells.schedule import RelaySchedule
 from ridgemesh.radio.access.cells.station import Station
-from ridgemesh.radio.access.cells.switch import SEARCH_INTERVAL_MAX_S, AccessMode, SwitchingAccess
+from ridgemesh.radio.access.cells.switch import (
+    SEARCH_INTERVAL_MAX_S,
+    SEARCH_INTERVAL_MIN_S,
+    AccessMode,
+    SwitchingAccess,
+)
 from ridgemesh.radio.access.interface import RadioParts
 from ridgemesh.radio.wire.cell_headers import CellAnnouncement, CellHeader
 from ridgemesh.radio.wire.frame import Frame
@@ -30,6 +35,7 @@ _PLAN_CHECK_INTERVAL_S = 5.0  # The mesh time jumps when a relay that has just s
 _REJOIN_INTERVAL_S = 200.0  # While it has a plan, but an uplink only in contention.
 _RESTART_DELAY_S = 60.0  # A root whose uplink has returned announces its cell for this long.
 _UPLINK_TIMEOUT_S = 40.0
+_UPLINK_MEMORY_S = 240.0  # After a cell's frame with an uplink, the searches do not back off for this long.
 _ROUTE_TIMEOUT_S = 120.0  # From a change of the parent until its route must be usable.
 # Until the search has lasted `_SELECTIVE_SEARCH_S`. A tree near its limit has a higher price.
 _JOIN_MARGIN_DB, _JOIN_PRICE_MAX = 5.0, 2.5
@@ -52,7 +58,7 @@ class RelayCellAccess(SwitchingAccess):
         self._is_plan_due = False  # Whether the plan's `effective_s` has passed.
         self._rejoin_s = now_s
         self._restart_s = self._uplink_timeout_s = math.inf
-        self._frame_end_s = self._earliest_change_s = -math.inf
+        self._frame_end_s = self._earliest_change_s = self._uplink_heard_s = -math.inf
         self._heard_frequency_mask = 0  # Bit i is set if another relay has stated home frequency i.
         self._untimely_frame_count = 0  # -1 once a frame has ended on time.
 
@@ -200,6 +206,8 @@ class RelayCellAccess(SwitchingAccess):
 
     def _get_search_interval_limit_s(self, now_s: float) -> float:
         router, parent = self._parts.router, self._get_live_parent(now_s)
+        if not (parent and router.has_uplink) and now_s < self._uplink_heard_s + _UPLINK_MEMORY_S:
+            return SEARCH_INTERVAL_MIN_S
         if router.parent and not parent:
             return _REJOIN_INTERVAL_S
         if not router.has_uplink:
@@ -317,7 +325,11 @@ class RelayCellAccess(SwitchingAccess):
             self._heard_frequency_mask |= 1 << header.frequency
         if isinstance(header, CellHeader) and self._is_parent_candidate(frame, header, margin_db, now_s):
             self._join_parent(frame.sender, header, now_s)
+        if frame.advertisement and frame.advertisement.has_uplink:
+            self._uplink_heard_s = now_s
         if self._mode is AccessMode.CELL:
+            if frame.sender == self._schedule.visitor.parent:
+                self._schedule.visitor.record_parent_frame(margin_db)
             self._schedule.receive_frame(frame, len(data), margin_db, now_s)
         elif isinstance(header, CellAnnouncement) and not header.is_withdrawal:
             self._follow_announcement(frame.sender, header, now_s)

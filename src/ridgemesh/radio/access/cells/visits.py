@@ -22,7 +22,8 @@ _GUARD_S = 0.07
 _MISS_GUARD_S = 0.3
 _UNSYNCHRONIZED_GUARD_S = 1.5  # The mesh time of two neighbors differs by up to a second.
 _LATE_GAIN = 0.2  # A poll that seems late may only have waited for a clear channel.
-_MISS_COUNT_MAX = 5
+_MISS_COUNT_MAX, _SILENT_COUNT_MAX = 5, 3  # Of visits without a poll, and without any frame of the parent.
+_STRONG_MARGIN_DB = 6.0
 _REJOIN_MISS_COUNT = 2  # A parent that then opens a window instead has probably lost the appointment.
 _QUOTA_GAIN, _QUOTA_BYTES_MIN = 1.2, 200  # Times the bytes that the last visit took.
 _STAY_EXCHANGE_COUNT = 3
@@ -43,6 +44,7 @@ class Visitor:
         self.duration_s = station.timing.exchange_s  # The mean of its visits.
         self._end_s, self._polled_s = math.inf, -math.inf
         self.parent = self.miss_count = self.frequency = self._sent_bytes = 0
+        self._silent_count = 0  # The visits that have started since the parent's last frame.
         self._sequence = self._history = 0  # Of the polls, as in `ResponseHeader`.
         self._has_sent_beacon = self._has_sent_update = False
         self._update_id = 0  # As for `UpdateOutbox.take_frame`.
@@ -53,6 +55,7 @@ class Visitor:
         self._is_joining, self._join_s, self._poll, self.is_visiting = False, math.inf, None, False
         self.parent, self.frequency = plan.parent, plan.parent_frequency
         self.miss_count, self.needs_beacon, self._station.quota_bytes = 0, True, math.inf
+        self._silent_count = 0
         if not is_kept:
             self.due_s = origin_s + (plan.appointment.offset_s if plan.appointment else 0)
             self._polled_s, self._station.period_s = -math.inf, plan.period_s
@@ -67,7 +70,9 @@ class Visitor:
 
     @property
     def has_lost_parent(self) -> bool:
-        return self.miss_count >= _MISS_COUNT_MAX
+        return self.miss_count >= _MISS_COUNT_MAX or (
+            self._silent_count >= _SILENT_COUNT_MAX and not self.is_visiting
+        )
 
     @property
     def has_been_polled(self) -> bool:
@@ -93,8 +98,14 @@ class Visitor:
     def start_visit(self, now_s: float) -> None:
         self.is_visiting, self._started_s, self._poll = True, now_s, None
         self._payload_s = self._sent_bytes = 0
+        self._silent_count += 1
         self._end_s = self.due_s + compute_deadline_s(self._station.period_s, has_met=False)
         self._station.modem.change_frequency(self.frequency, now_s)
+
+    def record_parent_frame(self, margin_db: float | None) -> None:
+        """Fading alone can silence a weak link for several visits."""
+        is_strong = margin_db is not None and margin_db >= _STRONG_MARGIN_DB
+        self._silent_count = 0 if is_strong else _SILENT_COUNT_MAX - _MISS_COUNT_MAX
 
     def receive_cell_frame(self, header: CellHeader, now_s: float) -> None:
         timing = self._station.timing
