@@ -9,7 +9,6 @@ from support.radio_mesh import RadioMesh
 from support.surveys import create_survey, plan_survey
 
 from ridgemesh.core.ports import RadioParameters
-from ridgemesh.core.radio_packet import UPLINK_ADDRESS
 
 PARENTS, FREQUENCIES = {"r1": "g0", "r2": "g0"}, {"g0": 1, "r1": 2, "r2": 2}
 
@@ -22,19 +21,16 @@ def count_collisions(is_aligned):
     install_plans(mesh, plans | {name: plans[name]._replace(is_aligned=is_aligned) for name in PARENTS})
     mesh.advance_time(NOTICE_S + 120)
     start_count = sum(mesh[name].modem.counters["collision"] for name in PARENTS)
-    for index in range(12):
-        for name in "h3", "h4":
-            assert mesh[name].send_payload(UPLINK_ADDRESS, index.to_bytes(120))
-            assert mesh["g0"].send_payload(mesh[name].short_address, index.to_bytes(100))
-        mesh.advance_time(35)
-    mesh.advance_time(120)
-    if is_aligned:
-        assert [len(mesh[name].list_payloads()) for name in ("g0", "h3", "h4")] == [24, 12, 12]
+    for index in range(60):  # Each message brings a grant, so no request calls for a frame between two steps.
+        assert mesh["g0"].send_payload(mesh[f"h{3 + index % 2}"].short_address, index.to_bytes(100))
+        mesh.advance_time(mesh.random.uniform(2, 10))
+    mesh.advance_time(60)
+    assert [len(mesh[name].list_payloads()) for name in ("h3", "h4")] == [30, 30]
     return sum(mesh[name].modem.counters["collision"] for name in PARENTS) - start_count
 
 
 def test_aligned_relays_do_not_transmit_over_each_other_s_handhelds():
-    assert count_collisions(is_aligned=True) * 4 < count_collisions(is_aligned=False)
+    assert count_collisions(is_aligned=True) == 0 < count_collisions(is_aligned=False)
 
 
 @pytest.mark.parametrize("link_count_max", [29, 24])
