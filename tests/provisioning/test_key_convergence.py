@@ -63,7 +63,7 @@ def add_device(simulation, node):
     return identity, replace(
         simulation.district.get_membership(node.name),
         roster=roster,
-        short_address=len(roster),
+        short_address=roster.find_member(identity.address).short_address,
         district_key=host.membership.district_key,
         key_epoch=roster.key_epoch,
         base_epoch=roster.key_epoch,

@@ -65,6 +65,7 @@ def boot_as(node, identity, membership):
     """Reboot the computer of `node` with another member's credentials."""
     node.host.power_off()
     node.host.membership = membership = replace(membership, roster=copy(membership.roster))
+    membership.roster.own_short_address = membership.short_address  # Only certificates need it.
     node.host.power_on(lambda context, now_s: create_node(replace(context, identity=identity), now_s))
 
 

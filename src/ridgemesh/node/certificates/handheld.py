@@ -11,6 +11,7 @@ from ridgemesh.core.bounded import insert_bounded
 from ridgemesh.core.errors import MalformedPacketError, StorageError
 from ridgemesh.core.radio_packet import NEARBY_ADDRESS, UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.crypto.certificate import RefusalCause, parse_certificate
+from ridgemesh.crypto.roster import Member, Role
 from ridgemesh.incident.assignments import read_team_names
 from ridgemesh.messaging.model import COMMAND_RECIPIENT
 from ridgemesh.node.certificates.packets import (
@@ -63,6 +64,7 @@ class CertifiedHandheldNode(HandheldNode):
         self._presentation_gap_s = PRESENTATION_GAP_MIN_S
         super().__init__(context, now_s)
         self._fetch_members(partial(read_team_names, self.messenger.context), now_s)
+        self._fetch_members(self._list_coordinators, now_s)
 
     def receive_radio_frame(self, frame: bytes, margin_db: float | None, now_s: float) -> None:
         distributor = self._radio_updates
@@ -80,6 +82,8 @@ class CertifiedHandheldNode(HandheldNode):
 
     def handle_timer(self, now_s: float) -> None:
         roster = self.updater.roster
+        if self.messenger.is_emergency_awaiting_coordinator():
+            self._fetch_members(self._list_coordinators, now_s)
         if now_s >= self._lookup_due_s:
             self._send_lookup(now_s)
         elif roster.requested_call_sign and now_s >= self._lookup_allowed_s:
@@ -93,7 +97,7 @@ class CertifiedHandheldNode(HandheldNode):
         get_member = self.updater.roster.get_member
         for address in list(filter(get_member, self._lookups.keys() - {self._short_address})):
             del self._lookups[address]
-        self._schedule_lookups(self._lookup_allowed_s)
+        self._fetch_members(self._list_coordinators, now_s)
         for item in list(self._held_packets):
             packet, addresses, received_s = item
             if all(map(get_member, addresses)):
@@ -127,6 +131,13 @@ class CertifiedHandheldNode(HandheldNode):
             if packet.destination == NEARBY_ADDRESS and packet.source in addresses and is_gateway_useless:
                 self._radio_updates.fetch_certificate(packet.source, now_s)
             self._add_lookups(addresses, now_s)
+
+    def _list_coordinators(self) -> list[Member | None]:
+        """If every known coordinator is revoked, the grants of the command key name the others."""
+        roster = self.updater.roster
+        if roster.list_short_addresses(Role.COORDINATOR) or not (records := roster.list_command_keys()):
+            return []
+        return [roster.get_member(address) for address in sorted(records[-1].grants)[:1]]
 
     def _fetch_members(self, read_members: Callable[[], object], now_s: float) -> None:
         """Look up each member that `read_members` asks the roster for in vain."""
