@@ -145,7 +145,8 @@ def test_owner_that_cannot_help_a_handheld_does_not_keep_it_from_the_others(faul
     )
 
 
-def test_group_is_one_commit_and_its_failure_shows_and_proves_nothing():
+def test_group_is_one_commit_and_its_failure_shows_and_proves_nothing(monkeypatch):
+    monkeypatch.setattr(command_transport, "_QUEUE_DELAY_S_MAX", 1e99)  # The test holds back the commit.
     simulation = create_command_district(1, handheld_count=3)
     (owner,), statements = simulation.coordinators, []
     with patch.object(
@@ -188,6 +189,19 @@ def test_store_has_no_plaintext_and_no_record_reaches_the_radio():
         gateway.host.log_flash.data.find(secret) < 0 for secret in (message_id, shared_id, handheld.address)
     )
     assert not [item for item in simulation.create_report()["violations"] if item["promise"] != "P1"]
+
+
+def test_owner_whose_queue_stands_still_defers_further_envelopes():
+    simulation = create_command_district(1)
+    (owner,), message_ids = simulation.coordinators, []
+    with patch.object(
+        CommandTransport, "_commit_group", lambda self, now_s: setattr(self, "_commit_due_s", 1e99)
+    ):
+        for handheld in simulation.handhelds:
+            message_ids.append(submit_message(handheld, COMMAND_RECIPIENT, "Glove found"))
+            simulation.advance_time(3)
+        assert len(owner.node._transport._requests) == 1
+    simulation.wait_until(lambda: simulation.handhelds[1].get_status(message_ids[1]) == "delivered", 10)
 
 
 def test_overloaded_owner_defers_routine_envelopes_and_still_takes_an_sos(monkeypatch):

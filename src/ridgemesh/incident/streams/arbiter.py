@@ -38,7 +38,6 @@ class ArbitratingReplica(StreamReplica):
             messenger, sync, send_message, send_bulk, is_backlogged, is_uplink_registering, now_s
         )
         self.leases = Leases(self._context.short_address, self._send_to_peers, self._context.get_utc_s)
-        self.merge_entries = messenger.merge_entries
         self._send_claim = send_claim
         self._shared_outbox = messenger.get_shared_outbox()
         self._shared_outbox.record_handover(now_s)

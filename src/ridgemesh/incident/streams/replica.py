@@ -257,6 +257,7 @@ class StreamReplica:
             is_urgent = bool(keys) or is_adopting or self._change_counts[1] != log.message_change_count
             if streams.own_end > end_sequence:
                 self.publish_rows(is_urgent, now_s)
+                self.writer.schedule_write(is_urgent, now_s)  # A shift may end right after an outcome.
             self._change_counts, self._numbering_retry_s = (
                 (log.change_count, log.message_change_count),
                 -math.inf,
