@@ -11,12 +11,14 @@ import math
 from collections.abc import Iterable
 from itertools import takewhile
 
+from ridgemesh.core.radio_packet import PacketKind
 from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.delivery.flows import FLOW_WINDOW, Flow, OutboxEntry, WindowKind, is_group_copy
 
 OVERDUE_AGE_S = 120.0
 WAIT_MAX_S = 3600.0  # Of the mean wait. A wait lasts up to twice its mean.
 
+_SINGLE_OVERDUE_AGE_S = 300.0  # For a flow's only message, which is more often unlucky than a backlog.
 _WAIT_PER_AGE = 2.0
 _OVERTAKEN_WAIT_PER_AGE = 6.0
 _OVERLOAD_MEMORY_S = 300.0  # The waits decay with this time constant, so the backlog uses a free channel.
@@ -44,6 +46,8 @@ class BacklogPacer:
         if entry.flow.is_emergency or _is_timely(entry, now_s) or is_group_copy(entry.message):
             return 0.0
         age_s = max(now_s - entry.submitted_at_s, OVERDUE_AGE_S)
+        if age_s < _SINGLE_OVERDUE_AGE_S and len(entry.flow.waiting) + entry.flow.in_flight_count == 1:
+            return 0.0
         wait_s = min(age_s * (_OVERTAKEN_WAIT_PER_AGE if entry.is_backlog else _WAIT_PER_AGE), WAIT_MAX_S)
         wait_s *= math.exp(-self._context.network.get_overload_age_s(now_s) / _OVERLOAD_MEMORY_S)
         if wait_s > _CHECK_INTERVAL_S:
@@ -73,10 +77,13 @@ class BacklogPacer:
         return False
 
     def must_withdraw(self, entry: OutboxEntry, now_s: float) -> bool:
-        """Return whether the attempt of `entry`, which awaits its first hop, should yield to newer ones."""
+        """Return whether the attempt of `entry`, which awaits its first hop, should yield to newer ones.
+
+        A long text would lose its progress, and an outsider's message would need another lookup.
+        """
         return (
             now_s > entry.started_at_s + OVERDUE_AGE_S
-            and len(entry.sent_packets) + len(entry.unsent_packets) == 1
+            and [packet.kind for packet in entry.sent_packets + entry.unsent_packets] == [PacketKind.MESSAGE]
             and self._compute_mean_wait_s(entry, now_s) > 0
         )
 
