@@ -22,6 +22,10 @@ _COMMAND_TEXTS = {
     "no_answer": "no answer; it keeps only settings whose confirmation has reached it",
 }
 _POLL_INTERVAL_S = 0.5
+_REMEDIES = {
+    "add_uplink": "give {call_sign} an uplink",
+    "add_gateway": "add a gateway among the teams around {call_sign}, or use more frequencies",
+}
 
 
 def _format_link(link: dict[str, Any]) -> str:
@@ -58,6 +62,8 @@ def _format_cell(cell: dict[str, Any]) -> str:
 
 def _format_router(record: dict[str, Any]) -> str:
     details = [_format_cell(record["cell"])] if record.get("cell") else []
+    if remedy := record["remedy"]:
+        details.append(_REMEDIES[remedy["action"]].format(**remedy))
     details += _list_details(record)
     return escape_text("; ".join([f"{record['call_sign']}: {record['state']}", *details]))
 

@@ -70,3 +70,12 @@ def test_new_position_exceeds_a_window_that_overdue_attempts_fill(network, sende
     sender.send_message(recipient, POSITIONS[0])
     network.advance_time(10)
     assert sender.list_event_contents("delivered") == POSITIONS[:1]
+
+
+def test_only_message_of_a_flow_keeps_trying_for_five_minutes(network, sender, recipient):
+    sender.get_overload_age_s, sender.is_queue_stalled = lambda now_s: 0, True
+    sender.send_message(recipient, TEXTS[0])
+    network.advance_time(299)
+    assert sender.queued_packets
+    network.advance_time(3)
+    assert not sender.queued_packets
