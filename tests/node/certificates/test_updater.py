@@ -7,6 +7,7 @@ from support.simulation import call_node, create_chain
 
 from ridgemesh.incident.sos import SosService
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, MessageStatus
+from ridgemesh.node.updates.messages import UpdateType
 from ridgemesh.testbed.sim.authority import create_issuer
 
 
@@ -101,6 +102,21 @@ def test_member_provisioned_after_a_revocation_joins_in_each_phase_of_the_key(de
     district.simulation.wait_until(lambda: node.get_status(message_id) is MessageStatus.DELIVERED, 120)
     district.simulation.advance_time(1200)
     assert district.get_roster("relay1").certificates.is_empty == (delay_s > 3600)
+
+
+@pytest.mark.parametrize("message_type", [UpdateType.KEY_GRANT, UpdateType.CERTIFICATE_DEMAND])
+def test_forged_answers_on_the_radio_do_not_keep_a_revocation_from_a_gateway(message_type):
+    district = CertifiedDistrict(["gateway1"])
+    gateway, attacker = district.start_member("gateway1"), district.nodes["handheld2"].node
+    district.simulation.advance_time(30)
+    attacker.updater.membership.short_address = 5000
+    message = attacker.updater.create_message(message_type, bytes(2))
+    gateway.host.receive_frame(
+        attacker._radio_updates._encode_frame(gateway.host.membership.short_address, message), 20
+    )
+    district.revoke_members("handheld2")
+
+    district.simulation.wait_until(lambda: gateway.host.membership.key_epoch == 1, 5)
 
 
 def test_relay_fetches_every_page_of_a_long_statement():

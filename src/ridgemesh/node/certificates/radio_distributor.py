@@ -1,9 +1,19 @@
-"""The statement and the keys over one radio hop. A handheld that is cut off asks for the key first."""
+"""The statement, the keys and neighbors' certificates over one radio hop.
+
+Any past member can forge these frames, so the state of an exchange stays here, where it cannot affect what a
+gateway requests on the backbone.
+"""
 
 import math
 
-from ridgemesh.node.certificates.updater import StatementUpdater
-from ridgemesh.node.updates.messages import UpdateMessage
+from ridgemesh.node.certificates.updater import OFFER_MARK, StatementUpdater
+from ridgemesh.node.updates.messages import (
+    CERTIFICATE_OFFSET,
+    NONCE_BYTES,
+    REQUEST,
+    UpdateMessage,
+    UpdateType,
+)
 from ridgemesh.node.updates.radio_distributor import RadioDistributor
 
 _EMERGENCY_WINDOW_S = 3.0
@@ -11,33 +21,31 @@ _PROBE_DELAY_S = 8.0  # A handheld that has the key has joined by then.
 
 
 class StatementDistributor(RadioDistributor):
+    """A handheld that is cut off asks for the key first. Every other node asks for the statement first."""
+
     _updater: StatementUpdater
 
     has_stranded_emergency = False  # This handheld has an emergency to send, and no gateway.
-    _fetched_neighbor = 0
+    _offer_offset: int | None = None  # In the own certificate, which the server has demanded.
+    _unknown_neighbor = 0  # Requests ask for its certificate, to read its grant or its broadcast.
+    _is_fetching = False  # This node needs nothing but that certificate.
+    _is_exchanging = False  # The last answer was about a certificate, and needs a further request.
 
     def probe_router(self, router: int, now_s: float) -> None:
         """Ask `router` for a newer key or statement without waiting for its advertisement."""
-        if self._request_due_s == math.inf and self._is_router(router) and not self._updater.is_excluded:
-            self._server, self._server_margin_db, self._server_epoch = router, -math.inf, 0
-            self._is_request_urgent = True
-            self._request_due_s = now_s + self._draw_delay_s(0, _PROBE_DELAY_S)
-            self._update_due_time()
+        if self._is_router(router):
+            self._start_requests(router, -math.inf, now_s)
 
     def fetch_certificate(self, neighbor: int, now_s: float) -> None:
         """Ask the handheld `neighbor` itself, with which this one may share no route and no mesh time."""
-        if self._request_due_s == math.inf and not self._updater.is_excluded:
-            self._server = self._fetched_neighbor = self._updater.unknown_neighbor = neighbor
-            self._server_margin_db, self._server_epoch, self._is_request_urgent = 0.0, 0, True
-            self._request_due_s = now_s + self._draw_delay_s(0, _PROBE_DELAY_S)
-            self._update_due_time()
+        if self._start_requests(neighbor, 0.0, now_s):
+            self._unknown_neighbor, self._is_fetching = neighbor, True
 
     def handle_membership_change(self, now_s: float) -> None:
-        if self._fetched_neighbor and self._membership.roster.get_member(self._fetched_neighbor):
-            if self._server == self._fetched_neighbor:
-                self._updater.end_exchange()
+        if self._membership.roster.get_member(self._unknown_neighbor):
+            if self._is_fetching and self._server == self._unknown_neighbor:
                 self._stop_requests()
-            self._fetched_neighbor = self._updater.unknown_neighbor = 0
+            self._unknown_neighbor, self._is_fetching = 0, False
         super().handle_membership_change(now_s)
 
     def handle_stale_neighbor(self, sender: int, now_s: float) -> None:
@@ -46,19 +54,68 @@ class StatementDistributor(RadioDistributor):
         if self._is_handheld and self._updater.version[1] < self._membership.key_epoch:
             self.probe_router(sender, now_s)
 
+    def _start_requests(self, server: int, margin_db: float, now_s: float) -> bool:
+        if self._request_due_s < math.inf or self._updater.is_excluded:
+            return False
+        self._server, self._server_margin_db, self._server_epoch = server, margin_db, 0
+        self._request_due_s, self._is_request_urgent = now_s + self._draw_delay_s(0, _PROBE_DELAY_S), True
+        self._update_due_time()
+        return True
+
+    def _stop_requests(self) -> None:
+        super()._stop_requests()
+        self._offer_offset, self._is_exchanging = None, False
+
+    def _observe_message(
+        self, sender: int, message: UpdateMessage, is_addressed: bool, now_s: float
+    ) -> UpdateMessage:
+        """Take the chunk out of an offer, which leaves a request for the key."""
+        match message.message_type:
+            case UpdateType.CERTIFICATE_OFFER if len(message.payload) > NONCE_BYTES:
+                if is_addressed:
+                    self._updater.receive_certificate_chunk(sender, message.payload[NONCE_BYTES:], now_s)
+                payload = REQUEST.pack(OFFER_MARK, message.payload[:NONCE_BYTES])
+                return message._replace(message_type=UpdateType.EARLY_KEY_REQUEST, payload=payload)
+            case UpdateType.CERTIFICATE_CHUNK if not is_addressed and sender == self._unknown_neighbor:
+                self._updater.receive_certificate_chunk(sender, message.payload, now_s)
+            case UpdateType.ADVERTISEMENT:
+                self._updater.observe_advertisement(message)
+        return message
+
+    def _receive_response(self, sender: int, message: UpdateMessage, now_s: float) -> bool:
+        updater = self._updater
+        match message.message_type:
+            case UpdateType.CERTIFICATE_DEMAND if len(message.payload) == CERTIFICATE_OFFSET.size:
+                self._offer_offset, self._is_exchanging = int.from_bytes(message.payload), True
+                return bool(self._offer_offset)  # A neighbor that refuses the certificate starts over.
+            case UpdateType.CERTIFICATE_CHUNK if sender == self._unknown_neighbor:
+                self._is_exchanging = updater.receive_certificate_chunk(sender, message.payload, now_s)
+                return self._is_exchanging
+            case UpdateType.KEY_GRANT if not updater.roster.get_member(sender):
+                self._unknown_neighbor, self._is_exchanging = sender, True
+                return False
+        return super()._receive_response(sender, message, now_s)
+
+    def _is_behind(self, message: UpdateMessage) -> bool:
+        return self._is_exchanging or super()._is_behind(message)
+
     def _take_request(self, now_s: float) -> UpdateMessage:
-        updater, self._early_epoch = self._updater, 0
-        if updater.unknown_neighbor != self._server:
-            updater.unknown_neighbor = 0
-        is_key_offered = self._server_epoch > updater.membership.key_epoch
-        is_probe = self._server_margin_db == -math.inf
-        is_urgent = self._is_request_urgent or self.has_stranded_emergency
-        updater.prefers_key = self._is_handheld and (is_probe or (is_urgent and is_key_offered))
-        updater.should_offer_certificate = updater.prefers_key and not is_probe and not self._request_count
+        updater, server, offset = self._updater, self._server, self._offer_offset
+        self._early_epoch, self._offer_offset, self._is_exchanging = 0, None, False
+        is_probe, is_first = self._server_margin_db == -math.inf, self._request_count == 0
+        is_cut_off = self._is_handheld and (self._is_request_urgent or self.has_stranded_emergency)
+        is_key_offered = self._server_epoch > self._membership.key_epoch
         request = super()._take_request(now_s)
         if is_probe:  # The next frame of a router causes another.
             self._request_count, self._request_due_s = 0, math.inf
-        return request
+            return updater.create_key_request(None)
+        # Every other request without an answer is an ordinary one, in case the certificate is refused.
+        if server == self._unknown_neighbor and (self._is_fetching or self._request_count % 2):
+            payload = CERTIFICATE_OFFSET.pack(updater.count_certificate_bytes(server))
+            return updater.create_message(UpdateType.CERTIFICATE_REQUEST, payload)
+        if is_cut_off and is_key_offered:
+            return updater.create_key_request(0 if offset is None and is_first else offset)
+        return request if offset is None else updater.create_key_request(offset)
 
     def _compute_window_s(self, now_s: float) -> float:
         return _EMERGENCY_WINDOW_S if self.has_stranded_emergency else super()._compute_window_s(now_s)

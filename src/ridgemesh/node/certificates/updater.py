@@ -23,7 +23,6 @@ from ridgemesh.node.updates.messages import (
     CHUNK_HEADER,
     NONCE_BYTES,
     PAGE_REQUEST,
-    REQUEST,
     UpdateMessage,
     UpdateType,
     parse_key_phase,
@@ -31,7 +30,7 @@ from ridgemesh.node.updates.messages import (
 from ridgemesh.node.updates.radio_distributor import compute_payload_bytes_max
 from ridgemesh.node.updates.updater import MembershipObserver, MembershipUpdater
 
-_OFFER_MARK = 0xFF  # As the offset of a request, which no head reaches.
+OFFER_MARK = 0xFF  # As the offset of a request, which no head reaches.
 _NOTIFICATION_DELAY_S = 0.1  # Merges the certificates of one batch into one change.
 
 
@@ -46,13 +45,8 @@ class StatementUpdater(MembershipUpdater):
         assert isinstance(context.roster, CertifiedRoster)
         self.roster = context.roster
         self.refusal: RefusalCause | None = None  # The last verdict of a gateway on this handheld.
-        self.prefers_key = False  # The next request asks for the key ahead of the statement.
-        self.should_offer_certificate = False  # It does so with the start of the certificate.
         self._notification_due_s = math.inf
         self._payload_bytes_max = compute_payload_bytes_max(context.radio_parameters)
-        self._offer_offset: int | None = None  # In the own certificate, which a neighbor has demanded.
-        self.unknown_neighbor = 0  # Requests ask for its certificate, to read its grant or its broadcast.
-        self._is_exchanging = False  # A neighbor's answer about a certificate needs a further request.
         self._is_phase_shared = False  # The last neighbor with this version uses only the newest key too.
         self.roster.get_utc_s = context.endpoint.get_utc_s if context.endpoint else context.get_utc_s
         super().__init__(context, arena, observer, now_s)
@@ -66,53 +60,35 @@ class StatementUpdater(MembershipUpdater):
             return self.roster.number, self.membership.key_epoch
         return super().version
 
-    def observe_radio_message(
-        self, sender: int, message: UpdateMessage, is_addressed: bool, now_s: float
-    ) -> UpdateMessage:
-        """Take the chunk out of an offer, which leaves a request for the key."""
+    def observe_advertisement(self, message: UpdateMessage) -> None:
         membership = self.membership
-        if message.message_type == UpdateType.CERTIFICATE_OFFER and len(message.payload) > NONCE_BYTES:
-            if is_addressed:
-                self._receive_certificate_chunk(sender, message.payload[NONCE_BYTES:], now_s)
-            payload = REQUEST.pack(_OFFER_MARK, message.payload[:NONCE_BYTES])
-            return message._replace(message_type=UpdateType.EARLY_KEY_REQUEST, payload=payload)
-        is_overheard_chunk = message.message_type == UpdateType.CERTIFICATE_CHUNK and not is_addressed
-        if is_overheard_chunk and sender == self.unknown_neighbor:
-            self._receive_certificate_chunk(sender, message.payload, now_s)
-        if message.message_type == UpdateType.ADVERTISEMENT and message.version[1] == membership.key_epoch:
+        if message.version[1] == membership.key_epoch:
             is_age_unknown = self._is_handheld and not membership.is_key_age_known
             self._is_phase_shared = is_age_unknown and parse_key_phase(message.payload) == self.phase
-        return message
 
     def is_behind(self, message: UpdateMessage) -> bool:
         """An expired guest follows the statement, but asks for no key."""
         if message.version[0] <= self.roster.number and not self._is_key_recipient():
             return False
-        return self._is_exchanging or super().is_behind(message)
+        return super().is_behind(message)
 
     def offers_early_key(self, message: UpdateMessage) -> bool:
         return False
 
     def create_request(self) -> UpdateMessage:
-        """Ask for the next part of the statement or of a certificate, or else for the key."""
-        request, offset = super().create_request(), self._offer_offset
-        self.end_exchange()
-        if offset is None and self.should_offer_certificate:
-            offset = 0
-        if not self.prefers_key and (missing_page := self.roster.statements.missing_page):
-            if self._received_bytes:
-                return request
-            payload = PAGE_REQUEST.pack(missing_page[0], int.from_bytes(missing_page[1][:2]))
-            return self.create_message(UpdateType.REVOCATION_PAGE_REQUEST, payload)
-        if self.unknown_neighbor:
-            payload = CERTIFICATE_OFFSET.pack(self._get_assembler().count_bytes(self.unknown_neighbor))
-            return self.create_message(UpdateType.CERTIFICATE_REQUEST, payload)
-        if offset is not None and (chunk := self._encode_own_chunk(offset, NONCE_BYTES)):
-            return self.create_message(UpdateType.CERTIFICATE_OFFER, self._nonce + chunk)
-        return request._replace(message_type=UpdateType.EARLY_KEY_REQUEST) if self.prefers_key else request
+        """Ask for the next part of the statement, or else for the key."""
+        missing_page = self.roster.statements.missing_page
+        if missing_page is None or self._received_bytes:
+            return super().create_request()
+        payload = PAGE_REQUEST.pack(missing_page[0], int.from_bytes(missing_page[1][:2]))
+        return self.create_message(UpdateType.REVOCATION_PAGE_REQUEST, payload)
 
-    def end_exchange(self) -> None:
-        self._offer_offset, self._is_exchanging = None, False
+    def create_key_request(self, offer_offset: int | None) -> UpdateMessage:
+        """Ask for the key even ahead of the statement, with the own certificate from `offer_offset` on."""
+        request = super().create_request()
+        if offer_offset is not None and (chunk := self._encode_own_chunk(offer_offset, NONCE_BYTES)):
+            return self.create_message(UpdateType.CERTIFICATE_OFFER, self._nonce + chunk)
+        return request._replace(message_type=UpdateType.EARLY_KEY_REQUEST)
 
     def create_response(
         self, requester: int, request: UpdateMessage, chunk_bytes: int, now_s: float, grant_bytes: int = 0
@@ -125,7 +101,7 @@ class StatementUpdater(MembershipUpdater):
             return self.create_message(UpdateType.CERTIFICATE_CHUNK, chunk) if chunk else None
         is_outdated = request.version[0] < self.roster.number
         if request.message_type == UpdateType.EARLY_KEY_REQUEST:
-            if request.version == self.version and request.payload[0] != _OFFER_MARK:  # It is a probe.
+            if request.version == self.version and request.payload[0] != OFFER_MARK:  # It is a probe.
                 return None
             is_void = self.roster.has_record(requester) and not self.roster.get_key_recipient(requester)
             is_outdated &= is_void or request.version[1] >= self.membership.key_epoch
@@ -165,16 +141,6 @@ class StatementUpdater(MembershipUpdater):
                     if is_useful:
                         self._follow_statement(number, now_s)
                     return is_useful
-                case UpdateType.CERTIFICATE_DEMAND if self._nonce:
-                    (self._offer_offset,) = CERTIFICATE_OFFSET.unpack(message.payload)
-                    self._is_exchanging = True
-                    return bool(self._offer_offset)  # A neighbor that refuses the certificate starts over.
-                case UpdateType.CERTIFICATE_CHUNK if self._nonce:
-                    self._is_exchanging = self._receive_certificate_chunk(sender, message.payload, now_s)
-                    self.unknown_neighbor = sender if self._get_assembler().count_bytes(sender) else 0
-                    return self._is_exchanging
-                case UpdateType.KEY_GRANT if self._nonce and not self.roster.get_member(sender):
-                    self.unknown_neighbor, self._is_exchanging = sender, True
                 case UpdateType.KEY_GRANT:
                     return super().receive_response(sender, message, now_s)
         except (MalformedPacketError, struct.error) as error:
@@ -222,6 +188,21 @@ class StatementUpdater(MembershipUpdater):
         self._save_register(False, now_s)
         return is_new
 
+    def receive_certificate_chunk(self, sender: int, chunk: bytes, now_s: float) -> bool:
+        """Return whether `chunk` continues the certificate of `sender`, or completes one that is new."""
+        try:
+            data = CertificateAssembler(self.roster.register).add_chunk(sender, chunk)
+            return not data or self.store_certificate(data, now_s)
+        except (MalformedPacketError, StorageError) as error:
+            self._last_error = str(error)
+            return False
+        finally:
+            self._save_register(False, now_s)
+
+    def count_certificate_bytes(self, neighbor: int) -> int:
+        """Return how much of the certificate of `neighbor` has arrived."""
+        return CertificateAssembler(self.roster.register).count_bytes(neighbor)
+
     def handle_timer(self, now_s: float) -> None:
         if now_s >= self._notification_due_s:
             self._notification_due_s = math.inf
@@ -239,23 +220,9 @@ class StatementUpdater(MembershipUpdater):
             return self._apply_key(grant, None, now_s)
         return super()._apply_grant(grant, now_s)
 
-    def _get_assembler(self) -> CertificateAssembler:
-        return CertificateAssembler(self.roster.register)
-
     def _encode_own_chunk(self, offset: int, reserved_bytes: int) -> bytes:
         data = self.roster.certificates.read_data(self.membership.short_address)
         return encode_certificate_chunk(data, offset, self._payload_bytes_max - reserved_bytes)
-
-    def _receive_certificate_chunk(self, sender: int, chunk: bytes, now_s: float) -> bool:
-        """Return whether `chunk` continues the certificate of `sender`, or completes one that is new."""
-        try:
-            data = self._get_assembler().add_chunk(sender, chunk)
-            return not data or self.store_certificate(data, now_s)
-        except (MalformedPacketError, StorageError) as error:
-            self._last_error = str(error)
-            return False
-        finally:
-            self._save_register(False, now_s)
 
     def _create_key_response(
         self, requester: int, request: UpdateMessage, now_s: float
@@ -274,7 +241,7 @@ class StatementUpdater(MembershipUpdater):
             return self.create_message(UpdateType.KEY_GRANT, grant)
         if requester <= len(self.roster) or self.roster.get_key_recipient(requester):
             return None
-        payload = CERTIFICATE_OFFSET.pack(self._get_assembler().count_bytes(requester))
+        payload = CERTIFICATE_OFFSET.pack(self.count_certificate_bytes(requester))
         return self.create_message(UpdateType.CERTIFICATE_DEMAND, payload)
 
     def _get_entitled_member(self, short_address: int) -> Member | None:

@@ -152,7 +152,7 @@ class RadioDistributor:
         except MalformedPacketError:
             return False
         is_addressed = int.from_bytes(body[:_ADDRESS_BYTES]) == self._membership.short_address
-        message = updater.observe_radio_message(frame.sender, message, is_addressed, now_s)
+        message = self._observe_message(frame.sender, message, is_addressed, now_s)
         if message.message_type == UpdateType.ALERTS:
             self._receive_alerts(frame.sender, message.payload, now_s)
         elif message.message_type == UpdateType.CONFLICT:
@@ -174,6 +174,15 @@ class RadioDistributor:
             self._yield_to_routers(frame.sender, int.from_bytes(body[:_ADDRESS_BYTES]), message, now_s)
         self._update_due_time()
         return is_addressed
+
+    def _observe_message(
+        self, sender: int, message: UpdateMessage, is_addressed: bool, now_s: float
+    ) -> UpdateMessage:
+        """Return what remains of `message` to handle."""
+        return message
+
+    def _receive_response(self, sender: int, message: UpdateMessage, now_s: float) -> bool:
+        return self._updater.receive_response(sender, message, now_s)
 
     def _is_behind(self, message: UpdateMessage) -> bool:
         return self._updater.is_behind(message) or self._updater.offers_early_key(message)
@@ -356,7 +365,7 @@ class RadioDistributor:
             self._early_epoch = max(self._early_epoch, message.version[1])
         if message.version[0] > self._membership.roster.number:
             self._limit_updates_before_key(message)
-        is_useful = is_usable and updater.receive_response(sender, message, now_s)
+        is_useful = is_usable and self._receive_response(sender, message, now_s)
         # A long run of other nodes' chunks must not postpone a handheld's request for the key.
         is_key_awaited = self._is_handheld and message.version[1] > self._membership.key_epoch
         if is_useful and (is_addressed or not is_key_awaited):

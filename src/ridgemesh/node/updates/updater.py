@@ -158,12 +158,6 @@ class MembershipUpdater:
     def get_key_age_s(self, now_s: float) -> float:
         return self._schedule.get_newest_age_s(now_s)
 
-    def observe_radio_message(
-        self, sender: int, message: UpdateMessage, is_addressed: bool, now_s: float
-    ) -> UpdateMessage:
-        """Return what remains of `message` for the distributor to handle."""
-        return message
-
     def is_behind(self, message: UpdateMessage) -> bool:
         """Return whether the sender has a roster, a key or a key's age that this node lacks."""
         number, key_epoch = self.membership.roster.number, self.membership.key_epoch
