@@ -94,6 +94,8 @@ class PresenceQuerier:
             return
         self._queried_ids = set(indexes) if is_repetition else self._queried_ids | indexes.keys()
         self._started_count, self._window_end_s = 0, now_s + window_s
+        recipients = {self._waiting_copies[message_id] for message_id in indexes}
+        self._outbox.defer_unheard_copies(recipients, self._window_end_s, now_s)
         self._repetition_due_s = self._window_end_s + self._interval_s
         self._interval_s *= 2
         self._is_query_local = not context.network.has_uplink
