@@ -29,7 +29,12 @@ def test_messages_pass_in_both_directions(chain_length):
     hidden, distant = simulation.handhelds[-2:]
     coordinator = simulation.coordinators[0]
     wait_for_delivery(simulation, hidden, submit_message(simulation, hidden, "sos"), 60)
-    for sender, recipient in (coordinator, hidden), (distant, hidden), (hidden, distant):
+    for sender, recipient in (
+        (coordinator, hidden),
+        (distant, hidden),
+        (hidden, distant),
+        (simulation.handhelds[0], hidden),
+    ):
         wait_for_delivery(simulation, sender, sender.send_text(recipient.address, "Segment 3 clear"))
     assert (
         coordinator.get_node_status()["messages"]["reached_through_handhelds"][-1]["through"] == "handheld0"

@@ -322,7 +322,11 @@ class HandheldCustody:
             routes.append(UPLINK_ADDRESS)
         # A proof returns as its message came. After a handover without a proof, the next route has its turn.
         addresses = [route.address if isinstance(route, PeerNeighbor) else route for route in routes]
-        index = addresses.index(entry.holder) + bool(entry.attempt_count) if entry.holder in addresses else 0
+        index = (
+            addresses.index(entry.holder) + bool(entry.attempt_count)
+            if entry.holder and entry.holder in addresses
+            else 0
+        )
         return routes[index % len(routes)] if routes else None
 
     def _advance_transfers(self, now_s: float) -> None:
@@ -333,9 +337,10 @@ class HandheldCustody:
         entries = store.list_current_entries(self._roster, now_s)
         entries.sort(key=lambda entry: self._rank_entry(entry, now_s))
         time_s, due_s = store.get_time_s(now_s), now_s + _IDLE_INTERVAL_S if entries else math.inf
-        unrouted = []
-        for entry in entries:
-            hop = self._find_route(entry, now_s)
+        unrouted, hops = [], [self._find_route(entry, now_s) for entry in entries]
+        due_hops = (hop for entry, hop in zip(entries, hops, strict=True) if time_s >= entry.due_s)
+        visitor = links.reserve_for_visitor((hop for hop in due_hops if isinstance(hop, PeerNeighbor)), now_s)
+        for entry, hop in zip(entries, hops, strict=True):
             if not entry.is_inbound and (hop is None or entry.attempt_count > 1):
                 unrouted.append(entry)
             if hop is None or entry.key in self._uploads:
@@ -344,7 +349,7 @@ class HandheldCustody:
                 store.convert_time_s(entry.due_s),
                 hop.get_ready_s(now_s) if isinstance(hop, PeerNeighbor) else -math.inf,
             )
-            if time_s >= entry.due_s and now_s >= entry_due_s:
+            if time_s >= entry.due_s and now_s >= entry_due_s and visitor in (None, hop):
                 self._send_entry(entry, hop, now_s)
             due_s = min(due_s, entry_due_s)
         demand = Demand() if discovery.is_connected else self._copy_to_carriers(unrouted, now_s)

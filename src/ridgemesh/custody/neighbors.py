@@ -8,6 +8,7 @@ makes its sender an upstream. A probe may be a recording, so it only shows whom 
 
 import math
 from collections import OrderedDict
+from collections.abc import Iterable
 from dataclasses import dataclass
 from random import Random
 from typing import NamedTuple
@@ -28,10 +29,10 @@ _TOKEN_INTERVAL_S = 600.0
 _TOKEN_COUNT = 3
 _POLL_INTERVAL_S = 0.3
 _QUEUE_TIMEOUT_S = 60.0
-_ANSWER_TIMEOUT_RANGE_S = 6.0, 9.0
-_VISIT_TIMEOUT_RANGE_S = 2.8, 3.2  # With an intermittent end. No gap or silence delays the answer there.
-_VISIT_FAILURE_WEIGHT = 0.5  # Such a request often meets another, or the end of the visit.
-_BACKOFF_S, _BACKOFF_MAX_S = 1.5, 120.0
+_ANSWER_TIMEOUT_RANGE_S = 5.0, 7.0
+_SIDE_TIMEOUT_RANGE_S = 2.8, 3.6  # No gap or silence delays an answer on a side channel.
+_SIDE_FAILURE_WEIGHT = 0.5  # A request there often meets a search step, or the end of a visit.
+_BACKOFF_S, _BACKOFF_MAX_S = 4.0, 120.0  # A shorter one repeats a collision with a hidden relay's retries.
 _CROWD_MEMORY_S = 900.0
 _REPLY_COUNT_MAX = 32
 _INVITATION_INTERVAL_S, _INVITATION_TIMEOUT_S = 8.0, 60.0
@@ -95,9 +96,12 @@ class NeighborLinks:
         self._tokens: list[tuple[bytes, float]] = []  # The newest first, each with its creation time.
         self._replies: list[_Reply] = []
         self._sequence = 0
+        has_side_channel = radio.has_side_channel
+        self._timeout_range_s = _SIDE_TIMEOUT_RANGE_S if has_side_channel else _ANSWER_TIMEOUT_RANGE_S
+        self._failure_weight = _SIDE_FAILURE_WEIGHT if has_side_channel else 1
         self._sent_s = -math.inf
         self._queued_packet: Packet | None = None
-        self._is_request_queued = self._is_visit = False
+        self._is_request_queued = False
         self._poll_s = self._timeout_s = self._queue_timeout_s = math.inf
 
     @property
@@ -179,6 +183,18 @@ class NeighborLinks:
         packet = PeerPacket(peer_type, neighbor.address, 0, body, echo=neighbor.token)
         self._add_reply(_Reply(now_s, packet, neighbor.channel, is_emergency))
 
+    def reserve_for_visitor(self, next_hops: Iterable[PeerNeighbor], now_s: float) -> PeerNeighbor | None:
+        """Return the intermittent one of `next_hops` that listens now. Others can be served at any time."""
+        visitor = next((hop for hop in next_hops if now_s <= hop.opening_s + _OPENING_S), None)
+        if (
+            visitor
+            and self.request
+            and self.request.target != visitor.address
+            and not self._is_request_queued
+        ):
+            self.finish_request()  # Its receipt is still applied.
+        return visitor
+
     def schedule_probe(self, target: int, channel: int, now_s: float) -> None:
         """Ask `target`, which has just been heard, for an offer."""
         due_s = now_s + self._random.uniform(0.5, 2.5) * self._time_scale
@@ -202,9 +218,9 @@ class NeighborLinks:
         self, neighbor: PeerNeighbor, packet: PeerPacket, key: bytes, is_emergency: bool, now_s: float
     ) -> None:
         """After an unanswered request, the neighbor may be listening on another channel."""
-        self._is_visit = self._radio.is_intermittent or neighbor.opening_s > -math.inf
-        is_last = neighbor.failure_count == FAILURE_COUNT_MAX - 1
-        channel = None if is_last and not self._is_visit else neighbor.channel
+        is_visit = self._radio.is_intermittent or neighbor.opening_s > -math.inf
+        is_last = neighbor.failure_count == FAILURE_COUNT_MAX - self._failure_weight
+        channel = None if is_last and not is_visit else neighbor.channel
         self.request, self._is_request_queued = Request(neighbor.address, key), True
         self._transmit_packet(packet._replace(echo=neighbor.token), channel, is_emergency, now_s)
 
@@ -222,18 +238,15 @@ class NeighborLinks:
             self._queued_packet, self._sent_s = None, now_s
             if self._is_request_queued:
                 self._is_request_queued = False
-                self._timeout_s = (
-                    now_s
-                    + self._random.uniform(
-                        *(_VISIT_TIMEOUT_RANGE_S if self._is_visit else _ANSWER_TIMEOUT_RANGE_S)
-                    )
-                    * self._time_scale
-                )
+                self._timeout_s = now_s + self._random.uniform(*self._timeout_range_s) * self._time_scale
         if self.request and now_s >= self._timeout_s:
             if neighbor := self._neighbors.get(self.request.target):
                 backoff_s = min(_BACKOFF_S * 2 ** min(neighbor.failure_count, 8), _BACKOFF_MAX_S)
-                backoff_s *= not self._is_visit or neighbor.failure_count >= FAILURE_COUNT_MAX - 2
-                neighbor.failure_count += _VISIT_FAILURE_WEIGHT if self._is_visit else 1
+                backoff_s *= self._failure_weight**2
+                backoff_s *= (
+                    neighbor.opening_s == -math.inf or neighbor.failure_count >= FAILURE_COUNT_MAX / 2
+                )
+                neighbor.failure_count += self._failure_weight
                 neighbor.retry_s = now_s + self._random.uniform(0, backoff_s) * self._time_scale
             self.finish_request()
         if due_replies := [reply for reply in self._replies if reply.due_s <= now_s]:

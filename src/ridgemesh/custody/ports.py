@@ -52,6 +52,10 @@ class NeighborRadio(Protocol):
     """A handheld's radio network."""
 
     @property
+    def has_side_channel(self) -> bool:
+        """Whether packets between handhelds have a channel of their own."""
+
+    @property
     def is_intermittent(self) -> bool:
         """Whether this handheld hears others only for a few seconds after each of its own packets."""
 

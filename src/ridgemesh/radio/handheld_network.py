@@ -74,6 +74,10 @@ class HandheldNetwork(RadioNetwork):
         return channel if channel in range(self._context.parameters.frequency_count) else None
 
     @property
+    def has_side_channel(self) -> bool:
+        return isinstance(self._access, VisitingCellAccess)
+
+    @property
     def is_intermittent(self) -> bool:
         return isinstance(self._access, VisitingCellAccess) and self._access.is_in_cell
 
