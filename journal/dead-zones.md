@@ -1,4 +1,42 @@
 # Dead zones: forwarding, carrying and waiting
 
 A fifth of a generated district has no usable relay. At cdafe74d, 0 of 20 SOS and 0 of 40 orders left such a place even with a teammate on the rim, and 0 of 20 texts passed between two handhelds that were never on together.
-`docs/internals/custody.md` describes the design.
+[The design](../docs/internals/custody.md) has the formats and bounds. All figures here are simulated with the default modem. *Quarter district* means 10 relays, 3 gateways, 150 handhelds and 2 coordinators, at a quarter of the stated load.
+
+## Decisions
+
+These were reasoned, and only the chosen option was built.
+
+| Question | Chosen | Rejected, and why |
+| --- | --- | --- |
+| Who makes a bundle? | Its sender, beside the outbox's own attempts | A gateway that wraps ordinary packets would leave endpoints unchanged. But those are abbreviated, fail after 1,448 s, and name no message. |
+| The link between handhelds | Broadcasts without link acknowledgements, with receipts and echoed tokens | Ordinary unicast needs a shared mesh time. A handheld that boots in a canyon has none. |
+| The proof | Ed25519 with the whole id, 103 bytes | BLS would have 73, but each holder would need the proof key and 2.6 ms. Messages carry only 8 bytes of the id in return, and not the 16 of `formats.md`. |
+| Who makes copies? | Only the source | A copy budget in the header is a field that a modified carrier can raise. Flooding an SOS to all 30 hearers would bring 30 uploads. |
+| A handheld's store | The gateway's file format | A table in SQLite would need a second implementation, a migration, and salvage, for data that its senders can replace. |
+| When is a text left with a gateway? | After one timeout, or three under overload | At once would double the cost of every text between handhelds. A sender that is switched off within three minutes therefore leaves nothing. |
+| The default expiry | Two days; one hour for a call-out | A call-out that sounds an alarm two days late is wrong. |
+
+## What failed
+
+| First version | Measured | Change | After |
+| --- | --- | --- | --- |
+| Up to eight carriers answered each probe, and the others were to overhear that. | 30 handhelds without a route used 68% of the channel, nearly all for offers. Collisions hid the offers that should have silenced the rest. | A source takes its carriers from the probes that it hears. Offers remain only in groups of up to eight. | 20% |
+| A copy counted at its receipt. | Up to 10 copies under a bound of 8 | It counts from its first transmission. | At most 8 |
+| A recipient sent its proof to its best upstream. | A modified upstream swallowed every proof of an order that had come through an honest one. | The proof returns as the message came. | Proven |
+| The quota was for each source. | Found by reading: altered envelopes under a victim's address would fill its quota at the gateway. | It is for each depositor and source. | |
+| Retries came after 6 to 9 s and a backoff of 1.5 s. | One collided four times in a row with a hidden relay's retries, which have a period of 9 s. | A backoff from 4 s | |
+| Custody drew random numbers at each boot. | Three unrelated tests changed their outcome. | It draws none until a handheld has been isolated for a minute. | |
+
+## Cells
+
+Quarter district, seed 3001, 10,000/h on eight frequencies. Each row is one run, with 113 to 195 messages through one handheld and 33 to 68 through two. Two runs of equal designs differ by about 10 points.
+
+| Design | Through one, in 120 s | Through two, in 240 s |
+| --- | --- | --- |
+| Send on the frequency of the rim's cell | 4% | 9% |
+| The rim visits a side frequency, after 5 to 15 s in its cell | 43% | 49% |
+| Visits start in a window without an own slot; p-persistence; timeouts of 3 s | 87% | 88% |
+| The middle handheld serves a visitor first | 81% | 100% |
+
+I had guessed that a cell's frequency would be idle half of the time at the rim. It is not: the rim hears its relay, the slots and other cells, and the canyon can sense none of them.

@@ -13,6 +13,7 @@ from ridgemesh.radio.context import RadioContext
 _ANSWER_WAIT_S, _PROBE_WAIT_S = 3.5, 7.0  # A visit lasts this long after its last frame.
 _CELL_VISIT_MAX_S, _CELL_STAY_MIN_S, _WINDOW_TIMEOUT_S = 16.0, 4.0, 12.0
 _WINDOW_REST_MIN_S = 2.5  # A visit starts in a window with this much left, so that it misses few cell frames.
+_SENDING_TIMEOUT_S = 25.0
 _VISIT_MAX_S, _SEARCH_STEP_S = 70.0, 8.0  # Without a route.
 _CHOICE_LIFETIME_S = 900.0  # After the last visit. Until then, other handhelds may be waiting there.
 
@@ -46,9 +47,14 @@ class SideChannel:
         offset = (frequency - self._context.own_address) % self._context.parameters.frequency_count
         return cell_count, frequency == 0, offset
 
-    def get_start_in_cell_s(self, cell_frame_s: float, window_end_s: float) -> float:
-        """Return when a visit for the queued packet may start, given the cell's latest window."""
+    def get_start_in_cell_s(self, cell_frame_s: float, window_end_s: float, is_sending: bool) -> float:
+        """Return when a visit for the queued packet may start, given the cell's latest window.
+
+        A handheld that `is_sending` in its cell would miss its grant or its acknowledgement.
+        """
         allowed_s = max(self.ended_s + _CELL_STAY_MIN_S, self.queued_s)
+        if is_sending:
+            return allowed_s + _SENDING_TIMEOUT_S
         start_s = max(allowed_s, cell_frame_s)
         return start_s if start_s + _WINDOW_REST_MIN_S <= window_end_s else allowed_s + _WINDOW_TIMEOUT_S
 

@@ -2,12 +2,14 @@
 
 import math
 
+from ridgemesh.core.radio_packet import NEARBY_ADDRESS
 from ridgemesh.radio.access.cells.congestion import CellCongestionControl
 from ridgemesh.radio.access.cells.handheld import HandheldCellAccess
 from ridgemesh.radio.access.cells.side_channel import SideChannel
 from ridgemesh.radio.access.cells.sweep import BroadcastSweep
 from ridgemesh.radio.access.cells.switch import AccessMode
 from ridgemesh.radio.access.interface import RadioParts
+from ridgemesh.radio.link.queue import EntryState
 from ridgemesh.radio.wire.frame import Frame
 
 # Handhelds that wait for the same frame to end would collide. The one with the cell has the least time.
@@ -54,7 +56,9 @@ class VisitingCellAccess(HandheldCellAccess):
         elif self._client and self.is_in_cell:
             if packet_due_s == math.inf or self._client.slot_s < math.inf:
                 return math.inf
-            due_s = side.get_start_in_cell_s(self._cell_frame_s, self._client.window.end_s)
+            due_s = side.get_start_in_cell_s(
+                self._cell_frame_s, self._client.window.end_s, self._is_sending()
+            )
         else:
             due_s = (
                 math.inf
@@ -62,6 +66,12 @@ class VisitingCellAccess(HandheldCellAccess):
                 else side.get_start_s(packet_due_s < math.inf)
             )
         return due_s if due_s == math.inf else max(due_s, self._modem.free_s, self._contention_end_s)
+
+    def _is_sending(self) -> bool:
+        entries = self._parts.link.queue.list_entries()
+        return any(
+            entry.state <= EntryState.SENT and entry.destination != NEARBY_ADDRESS for entry in entries
+        )
 
     def get_timer(self) -> float:
         if self._is_delegating:
