@@ -300,10 +300,10 @@ def test_copy_at_a_gateway_that_was_off_does_not_reopen_an_sos(expected, is_stal
     assert list_states(night.node) == [expected]
 
 
-@pytest.mark.parametrize("is_in_checkpoint", [False, True])
+@pytest.mark.parametrize("source", ["store", "checkpoint", "peer_before_the_revocation"])
 @pytest.mark.parametrize("forgery", ["cancellation", "signed_by_the_thief", "forwarded_closure", "record"])
-def test_end_that_a_revoked_coordinator_has_forged_is_ignored(forgery, is_in_checkpoint):
-    simulation = create_day_shift()
+def test_end_that_a_revoked_coordinator_has_forged_is_ignored(forgery, source):
+    simulation = create_command_district() if source.startswith("peer") else create_day_shift()
     (day, night), sender = simulation.coordinators, simulation.handhelds[0]
     notice_id, messenger = raise_alert(simulation, sender), day.node.messenger
     notice = {
@@ -316,12 +316,14 @@ def test_end_that_a_revoked_coordinator_has_forged_is_ignored(forgery, is_in_che
         entry = RecordsEntry(encode_records([convert_alert_notice(notice)]))
     messenger.merge_entries([entry.encode()])
     day.host.schedule_timer()
-    simulation.advance_time(130 if is_in_checkpoint else 3)
+    simulation.advance_time(130 if source == "checkpoint" else 3)
     for node in day, *simulation.handhelds:
         simulation.crash_node(node)
-    simulation.restart_node(night)
+    if not night.node:
+        simulation.restart_node(night)
     revoke_node(simulation, day, publisher=night)
     simulation.advance_time(60)
+    assert SosService(night.node.messenger).list_active_alerts()
     assert entry.encode() in list_log_bodies(night.store) and list_states(night.node) == ["open"]
 
 
@@ -716,7 +718,7 @@ def test_logged_reopening_suffices_at_a_peer_that_has_no_contact(rig):
 @pytest.mark.parametrize("is_author_revoked", [False, True])
 def test_contact_before_a_night_without_power_reopens_no_sos(rig, is_author_revoked, monkeypatch):
     """The steady clock omits that night, so the closure seems to have expired before the contact."""
-    monkeypatch.setattr("ridgemesh.incident.sos_monitor.ALARM_AGE_S_MAX", 0)  # No closure is void.
+    monkeypatch.setattr("ridgemesh.incident.void_ends.ALARM_AGE_S_MAX", 0)  # No closure is void.
     rig.other.reboot_host()
     expire_closure(rig, False)
     rig.other.clock_error_s = 86_400

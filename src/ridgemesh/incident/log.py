@@ -283,10 +283,12 @@ class IncidentLog:
 
     def _check_alert_end(self, entry: LogEntry | OpaqueEntry, source: bytes) -> None:
         """Reject an end of an SOS that `source` may have forged. `SosMonitor` undoes its own closures."""
-        if isinstance(entry, MessageEntry) and entry.author != source and (end := _find_alert_end(entry)):
-            author = self._roster.find_record(entry.author) if self._roster else None
-            if not (author and is_cancellation_signed(end, author.public_key)):
-                raise MalformedPacketError(f"only the revoked {source.hex()} attests the end of an SOS")
+        if (
+            isinstance(entry, MessageEntry)
+            and (end := _find_alert_end(entry))
+            and not is_end_attested(self._roster, end, entry.author, source)
+        ):
+            raise MalformedPacketError(f"only the revoked {source.hex()} attests the end of an SOS")
 
     def _compare_versions(self, entry: MessageEntry, key: bytes) -> None:
         """Every coordinator gets each version of `entry`, and shows the time nearest to that of writing."""
@@ -453,6 +455,12 @@ class IncidentLog:
             return False
         is_recipient = message.recipient == signer.address or signer.role is Role.COORDINATOR
         return is_recipient and proof.is_signed_by(signer, roster)
+
+
+def is_end_attested(roster: Roster | None, end: Notice, author: bytes, source: bytes) -> bool:
+    """Return whether `author` has written `end`, even if its publisher `source` lies."""
+    member = roster.find_record(author) if roster else None
+    return author == source or bool(member and is_cancellation_signed(end, member.public_key))
 
 
 def _find_alert_end(entry: MessageEntry) -> Notice | None:

@@ -9,20 +9,26 @@ from contextlib import suppress
 from hashlib import sha256
 
 from ridgemesh.core.errors import InputError, NotFoundError, StorageError
-from ridgemesh.incident.log import ALARM_AGE_S_MAX
 from ridgemesh.incident.sos import SOS_EXPIRY_S, SosAlert, SosService
+from ridgemesh.incident.void_ends import VoidEnds
 from ridgemesh.messaging.messenger import Messenger
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, InboxMessage, Notice, NoticeKind, get_notice
 from ridgemesh.messaging.store.conversations import get_steady_time_s
 from ridgemesh.messaging.store.notices import list_received_copies, list_sent_copies
 from ridgemesh.messaging.store.sos import (
-    list_closure_authors,
     list_relayable_cancellation_ids,
     list_unproven_answer_ids,
     take_lapsed_closures,
 )
-from ridgemesh.messaging.store.versioned import OWN_REPLICA
-from ridgemesh.messaging.versioned.alert_notices import AlertAnswer, get_notice_answer
+from ridgemesh.messaging.store.versioned import OWN_REPLICA, delete_held_records, merge_message, merge_record
+from ridgemesh.messaging.versioned.alert_notices import (
+    UPDATE_KINDS,
+    AlertAnswer,
+    convert_alert_notice,
+    create_alert_notice,
+    get_notice_answer,
+)
+from ridgemesh.messaging.versioned.kinds import RecordKind
 
 _POLL_INTERVAL_S = 3.0  # It also renews the leases.
 _LEASE_ID_BYTES = 8
@@ -41,6 +47,9 @@ class SosMonitor:
         self._service = SosService(messenger)
         self._acquire_lease = acquire_lease or (lambda lease_id, now_s: True)
         self._repeated_ids: dict[bytes, float] = {}  # Ended alerts that were repeated, with the timeout.
+        self._void_ends = VoidEnds(self._context)
+        self._void_ids: dict[bytes, set[bytes]] = {}  # The message ids of those, by notice id.
+        self._checked_states: dict[bytes, object] = {}  # By notice id, as of the last check of its void ends.
         self._is_waiting = False  # The last poll has left a task to its delay or to a lease.
         self._idle_revision: object = None  # Of the database and the roster, if that poll has left none.
         self._has_unproven_answer = bool(list_unproven_answer_ids(self._store))
@@ -87,8 +96,10 @@ class SosMonitor:
                 oldest_s = context.clock.get_steady_s() - SOS_EXPIRY_S
                 relayable_ids = list_relayable_cancellation_ids(self._store, oldest_s)
                 tasks += [(notice_id, self._relay_cancellation) for notice_id in relayable_ids]
-                closures = list_closure_authors(self._store, context.clock.get_steady_s() - ALARM_AGE_S_MAX)
-                tasks += [(key, self._void_closure) for key, author in closures if context.is_revoked(author)]
+                self._void_ids = {}
+                for end in self._void_ends.list_void_ends():
+                    self._void_ids.setdefault(get_notice(end).notice_id, set()).add(end.message_id)
+                tasks += [(notice_id, self._undo_void_ends) for notice_id in self._void_ids]
                 tasks += [(notice_id, self._repeat_end) for notice_id in self._repeated_ids]
             for notice_id, run_task in tasks:
                 with suppress(InputError, NotFoundError):  # This device is revoked, or lacks the SOS.
@@ -112,19 +123,33 @@ class SosMonitor:
                 if self._is_responsible(alert, now_s):
                     self._service.send_update(alert, NoticeKind.SOS_OPEN, now_s)
 
-    def _void_closure(self, notice_id: bytes, now_s: float) -> None:
-        """Reopen an SOS that only revoked coordinators have closed, because a thief may have done that."""
-        sender, state = self._service.read_state(notice_id)
-        authors = {
-            author
-            for closure in self._service.list_notices(NoticeKind.SOS_CLOSE, notice_id)
-            if (author := self._context.get_author(closure)) == sender
-            or get_notice_answer(get_notice(closure)) == state.answer
-        }
-        is_void = authors and sender not in authors and all(map(self._context.is_revoked, authors))
-        if is_void and not state.is_cancelled:
-            self._service.reopen_alert(notice_id, state.answer, OWN_REPLICA)
+    def _undo_void_ends(self, notice_id: bytes, now_s: float) -> None:
+        """Merge the record anew from the other notices, and reopen the SOS unless one of them ends it."""
+        service, void_ids, state = (
+            self._service,
+            self._void_ids[notice_id],
+            self._service.read_state(notice_id)[1],
+        )
+        if state.has_ended and self._checked_states.get(notice_id) != (state, void_ids):
+            with self._store.open_transaction():
+                delete_held_records(self._store, RecordKind.ALERT, notice_id)
+                for message in (m for kind in UPDATE_KINDS for m in service.list_notices(kind, notice_id)):
+                    if message.message_id not in void_ids:
+                        merge_message(self._store, message)
+                round_number = state.answer.round_number
+                if round_number:  # Its reopening may have no notice yet.
+                    self._supersede_closure(notice_id, round_number - 1)
+                is_reopened = round_number and state.answer.kind is not NoticeKind.SOS_CLOSE
+                if not (is_reopened or service.read_state(notice_id)[1].has_ended):
+                    self._supersede_closure(notice_id, round_number)
+            self._checked_states[notice_id] = service.read_state(notice_id)[1], void_ids
         self._reopen_alert(notice_id, now_s)
+
+    def _supersede_closure(self, notice_id: bytes, round_number: int) -> None:
+        """The record keeps that there was a closure, so that the handhelds are told of the next round."""
+        closure = create_alert_notice(NoticeKind.SOS_CLOSE, notice_id, round_number=round_number)
+        merge_record(self._store, convert_alert_notice(closure))
+        self._service.reopen_alert(notice_id, get_notice_answer(closure), OWN_REPLICA)
 
     def _relay_cancellation(self, notice_id: bytes, now_s: float) -> None:
         _, state = self._service.read_state(notice_id)

@@ -1,4 +1,4 @@
-"""The state of an SOS, which follows from its `ALERT` record at each holder, and from the revocations."""
+"""The state of an SOS, which follows from its `ALERT` record at each holder, and from nothing else."""
 
 from functools import reduce
 from typing import NamedTuple
@@ -6,7 +6,6 @@ from typing import NamedTuple
 from ridgemesh.crypto.roster import Role
 from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, NoticeKind
-from ridgemesh.messaging.store.notices import list_received_copies, list_sent_copies
 from ridgemesh.messaging.store.versioned import OWN_REPLICA, read_holders
 from ridgemesh.messaging.versioned.alert_notices import AlertAnswer, get_record_answer
 from ridgemesh.messaging.versioned.core import VersionedRecord
@@ -32,6 +31,10 @@ class AlertState(NamedTuple):
         return "acknowledged" if is_answered or self.has_peer_acknowledgement else "open"
 
     @property
+    def has_ended(self) -> bool:
+        return self.is_end_confirmed or self.answer.kind is NoticeKind.SOS_CLOSE
+
+    @property
     def is_end_confirmed(self) -> bool:
         return self.is_cancelled or self.is_closure_confirmed
 
@@ -52,26 +55,15 @@ def read_alert_state(context: MessagingContext, notice_id: bytes, sender: bytes)
     is_relayed = AlertField.CANCELLATION in command.fields
     # A coordinator has the sender's own cancellation, so a revoked peer's forged one hides no SOS from it.
     accepts_relay = is_own or context.incident_log is None
-    is_confirmed = AlertField.CLOSURE in (received if is_own else at_sender).fields
-    if is_confirmed and context.incident_log and answer.round_number:
-        is_confirmed = not _has_only_revoked_proven_closures(context, notice_id)
     return AlertState(
         answer,
         answer if context.incident_log else own_answer,
         has_peer_acknowledgement=is_own and NoticeKind.SOS_ACK in answer_kinds,
         was_closed=AlertField.CLOSURE in command.fields,
-        is_closure_confirmed=is_confirmed,
+        is_closure_confirmed=AlertField.CLOSURE in (received if is_own else at_sender).fields,
         is_cancelled=AlertField.CANCELLATION in at_sender.fields or (is_relayed and accepts_relay),
         needs_cancellation_relay=AlertField.IS_NEARBY_ALERTED in at_sender.fields and not is_relayed,
     )
-
-
-def _has_only_revoked_proven_closures(context: MessagingContext, notice_id: bytes) -> bool:
-    """A thief's closure also stops the sender, so its proof must not outweigh a reopening."""
-    sent = [m for m in list_sent_copies(context.store, NoticeKind.SOS_CLOSE, notice_id) if m.proven_at_s]
-    received = list_received_copies(context.store, NoticeKind.SOS_CLOSE, notice_id)
-    authors = {*map(context.get_author, sent), *map(context.get_author, received)}
-    return bool(authors) and all(map(context.is_revoked, authors))
 
 
 def _is_coordinator(context: MessagingContext, holder: bytes) -> bool:

@@ -90,11 +90,6 @@ def find_contact_time_s(store: MessageStore, address: bytes) -> float | None:
     return max((time_s for row in rows for time_s in row if isinstance(time_s, float)), default=None)
 
 
-def has_later_reception(store: MessageStore, sender: bytes, steady_s: float) -> bool:
-    query = "SELECT 1 FROM contacts WHERE address = ? AND received_steady_s > ?"
-    return bool(store.execute_statement(query, sender, steady_s))
-
-
 def has_later_contact(store: MessageStore, address: bytes, utc_s: float, steady_s: float) -> bool:
     """Return whether `address` was heard after one moment, without relying on this node's wall clock.
 

@@ -75,18 +75,18 @@ def list_unproven_answer_ids(store: MessageStore) -> list[bytes]:
     return _select_ids(store, _UNPROVEN_ANSWERS)
 
 
-def list_closure_authors(store: MessageStore, after_steady_s: float) -> list[tuple[bytes, bytes]]:
-    """Return the notice id and the author of each other node's closure, if it or its SOS is that recent."""
-    rows = store.execute_statement(
-        "SELECT DISTINCT notice_id, author FROM ("
-        " SELECT notice_id, author, created_at_s - clock_offset_s AS time_s"
-        " FROM outbox WHERE notice_kind = 'sos_close' AND author IS NOT NULL"
-        " UNION ALL SELECT notice_id, coalesce(author, sender), received_at_s - clock_offset_s"
-        " FROM inbox WHERE notice_kind = 'sos_close') WHERE time_s > ?1 OR notice_id IN"
-        " (SELECT notice_id FROM inbox WHERE notice_kind = 'sos' AND received_at_s - clock_offset_s > ?1)",
-        after_steady_s,
+def list_foreign_ends(store: MessageStore, after_steady_s: float) -> list[InboxMessage | OutboxMessage]:
+    """Return the other nodes' closures and logged cancellations, if they or their SOS are that recent."""
+    is_recent = (
+        "({} - clock_offset_s > ?1 OR notice_id IN"
+        " (SELECT notice_id FROM inbox WHERE notice_kind = 'sos' AND received_at_s - clock_offset_s > ?1))"
     )
-    return [(notice_id, author) for notice_id, author in rows]
+    received = "notice_kind IN ('sos_close', 'sos_cancel') AND (is_replicated OR notice_kind = 'sos_close')"
+    sent = "notice_kind = 'sos_close' AND author IS NOT NULL"
+    return [
+        *store.select_inbox(f"WHERE {received} AND {is_recent.format('received_at_s')}", after_steady_s),
+        *store.select_outbox(f"WHERE {sent} AND {is_recent.format('created_at_s')}", after_steady_s),
+    ]
 
 
 def count_alert_ends(store: MessageStore) -> int:

@@ -83,6 +83,11 @@ def delete_record(store: SqlStore, kind: int, key: bytes) -> None:
     store.execute_statement(f"DELETE FROM records WHERE {_SELECTION}", kind, OWN_REPLICA, key)
 
 
+def delete_held_records(store: SqlStore, kind: int, key: bytes) -> None:
+    """Delete the record at every holder."""
+    store.execute_statement("DELETE FROM records WHERE kind = ? AND key = ?", kind, key)
+
+
 def merge_message(store: SqlStore, message: InboxMessage | OutboxMessage) -> None:
     """Merge the records in `message`. Call it in the transaction that saves the message or its proof."""
     for record in list_records(message.content):
