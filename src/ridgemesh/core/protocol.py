@@ -1,7 +1,7 @@
 """The versions that radio frames, members' backbone datagrams and health reports state."""
 
 # Raise it once in each release that changes either format. A node counts other versions and reads none.
-PROTOCOL_VERSION = 3
+PROTOCOL_VERSION = 4
 
 # The version of pyproject.toml, which health reports state. Reading it would load several large modules.
-RELEASE = "0.7.0"
+RELEASE = "0.8.0"
