@@ -9,7 +9,7 @@ pytestmark = pytest.mark.browser
 
 
 def test_unconfirmed_text_survives_further_typing_and_a_closed_page(start_node, open_console):
-    page = open_console(start_node("Base")[1])
+    page = open_console(client := start_node("Base")[1])
     click_link(page, "Team 1")
     text, routes = page.get_by_label("Message", exact=True), []
     page.route("**/api/v1/outbox", lambda route: routes.append(route))  # The node never gets the request.
@@ -20,7 +20,8 @@ def test_unconfirmed_text_survives_further_typing_and_a_closed_page(start_node, 
     page = context.new_page()
     page.goto(url)
     assert "Leave the gully" in page.get_by_label("Message", exact=True).input_value()
-    expect(page.locator("#draft-note")).to_contain_text("has not been sent")
+    note = page.locator("#draft-note")  # Closing a page can release the request that it held.
+    wait_until(lambda: ("was sent" if list_texts(client) else "has not been sent") in note.text_content())
 
 
 def test_text_without_a_response_is_marked_as_sent_once_the_node_shows_it(start_node, open_console):

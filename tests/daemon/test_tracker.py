@@ -191,7 +191,9 @@ def test_congestion_slows_reports_but_makes_nobody_overdue(interval_s, get_level
     ("interval_s", "busy_share", "level", "expected_interval_s"),
     [
         (180, 0.1, 0, 180),
-        (180, 0.17, 0, 390),
+        (180, 0.12, 0, 390),
+        (180, None, 4, 180),
+        (180, None, 5, 360),
         (180, 0.3, 0, 600),
         (180, 0.3, 2, 1200),
         (30, 0.3, 0, 100),

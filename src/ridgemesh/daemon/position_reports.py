@@ -11,10 +11,11 @@ from ridgemesh.messaging.model import Location
 
 _STORAGE_RETRY_S = 10.0
 _IDLE_LEVEL = 1.0
+_IDLE_CELL_LEVEL = 4.0  # A few collisions in a cell's slots raise its level, and delay nothing else.
 # At this interval, 600 handhelds on one frequency leave room for 1,500 texts an hour.
 _BUSY_INTERVAL_S = 600.0
 _BUSY_FACTOR_MAX = 10 / 3
-_QUIET_SHARE, _BUSY_SHARE = 0.15, 0.19
+_QUIET_SHARE, _BUSY_SHARE = 0.10, 0.14
 _OVERDUE_SHARE_MAX = 5 / 6  # The rest is for the report's delivery.
 
 _logger = logging.getLogger(__name__)
@@ -25,6 +26,7 @@ class PositionReporter:
 
     A busy channel lengthens the interval toward `_BUSY_INTERVAL_S`. Each congestion level above
     `_IDLE_LEVEL` then doubles it, up to a share of `overdue_after_s`.
+    `get_busy_share` returns None in a cell.
     """
 
     def __init__(
@@ -35,7 +37,7 @@ class PositionReporter:
         get_congestion_level: Callable[[], float],
         overdue_after_s: float,
         log_fix: Callable[[Mapping[str, object]], object] = lambda request: None,
-        get_busy_share: Callable[[], float] = lambda: 0.0,
+        get_busy_share: Callable[[], float | None] = lambda: 0.0,
     ) -> None:
         self._recipient = recipient
         self._interval_s = interval_s
@@ -80,8 +82,10 @@ class PositionReporter:
             self._report_count += 1
 
     def _compute_interval_s(self) -> float:
-        factor = math.exp2(max(0, self._get_congestion_level() - _IDLE_LEVEL))
-        weight = min(max((self._get_busy_share() - _QUIET_SHARE) / (_BUSY_SHARE - _QUIET_SHARE), 0), 1)
+        busy_share = self._get_busy_share()
+        idle_level = _IDLE_CELL_LEVEL if busy_share is None else _IDLE_LEVEL
+        factor = math.exp2(max(0, self._get_congestion_level() - idle_level))
+        weight = min(max(((busy_share or 0) - _QUIET_SHARE) / (_BUSY_SHARE - _QUIET_SHARE), 0), 1)
         busy_interval_s = min(_BUSY_INTERVAL_S, _BUSY_FACTOR_MAX * self._interval_s)
         interval_s = self._interval_s + weight * max(0, busy_interval_s - self._interval_s)
         return min(factor * interval_s, self._interval_max_s)

@@ -59,7 +59,7 @@ class NodeConfig:
     is_call_sign_public: bool = False
     gpsd: TcpAddress | None = None
     report_to: str | None = None
-    report_interval_s: float = 600
+    report_interval_s: float = 180
     cot: str | None = None
     cot_certificate_file: str | None = None
     cot_key_file: str | None = None

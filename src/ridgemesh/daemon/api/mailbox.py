@@ -166,6 +166,7 @@ class Mailbox:
         self.store = node.messenger.store
         self.messenger = node.messenger
         self._find_custody = node.find_custody
+        self._get_node_status = node.get_status
         self._driver = driver
         self._roster = roster
         self._modem = modem
@@ -195,8 +196,11 @@ class Mailbox:
     def log_position(self, request: Mapping[str, Any]) -> None:
         self._pass_track_fix(self.messenger.tracks.log_fix, request)
 
-    def get_busy_share(self) -> float:
-        """Return 0 without an uplink, when the radio has no estimate."""
+    def get_busy_share(self) -> float | None:
+        """Return None in a cell, and 0 without an uplink. The radio then has no estimate."""
+        radio = self._get_node_status(self._driver.get_time_s()).get("radio", {})
+        if radio.get("cell", {}).get("mode") == "cell":
+            return None
         network = self.messenger.context.network
         return network.busy_share if network.has_uplink else 0.0
 
