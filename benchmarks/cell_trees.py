@@ -2,7 +2,7 @@
 
 Nearly all late messages of a district are in one tree, which costs a sixth of the district's CPU time.
 Its handhelds neither walk nor have another tree to move to, and no other tree shares its frequencies, so
-confirm a gain with `--whole`. journal/cell-scheduler.md has the results. Exits 1 if a promise is broken.
+confirm a gain with `--trees 0`. journal/cell-scheduler.md has the results. Exits 1 if a promise is broken.
 """
 
 import math
@@ -25,10 +25,11 @@ from ridgemesh.testbed.sim.simulator import Simulator
 
 HARD_SEEDS = "3001,3402,5001,5004,5006,5008,5012,5013"
 ON_TIME_S = 120
+USEFUL_MARGIN_DB = 4
 
 
-def find_busiest_tree(document):
-    """Return the names of the relays and handhelds of the planned tree whose handhelds have most messages."""
+def find_busiest_trees(document, tree_count):
+    """Return the radios of the planned tree with most messages, and of those that its handhelds hear most."""
     radios = [name for role in ("gateway", "relay", "handheld") for name in list_names(document, role)]
     names = dict(enumerate(radios, 1))
     plan = create_given_plan(parse_scenario(document), {name: key for key, name in names.items()}, 0)
@@ -36,12 +37,16 @@ def find_busiest_tree(document):
     roots |= {names[handheld]: plan.shares[relay].root for handheld, relay in plan.cells.items()}
     counts = Counter(roots.get(event.get(key)) for event in document["events"] for key in ("from", "to"))
     busiest_root = max(filter(None, counts), key=counts.get)
-    return {name for name, root in roots.items() if root == busiest_root}
+    links = [(a, b) for a, b, margin_db, *_ in document["links"] if margin_db >= USEFUL_MARGIN_DB]
+    relays = {names[relay] for relay in plan.shares}
+    counts = Counter(roots.get(a) for a, b in links if a in relays and roots.get(b) == busiest_root)
+    kept_roots = [busiest_root, *(root for root, _ in counts.most_common() if root != busiest_root)]
+    return {name for name, root in roots.items() if root in kept_roots[:tree_count]}
 
 
-def extract_tree(document):
+def extract_trees(document, tree_count):
     """Return `document` without the other trees. A teammate in one of those is replaced by one in this."""
-    radios = find_busiest_tree(document)
+    radios = find_busiest_trees(document, tree_count)
     is_removed = {node["name"]: "lat" in node and node["name"] not in radios for node in document["nodes"]}
     handhelds = [name for name in list_names(document, "handheld") if name in radios]
     random, events = Random(document["seed"]), []
@@ -61,7 +66,7 @@ def extract_tree(document):
     }
 
 
-def create_simulator(seed, load, repeat_index, is_whole, **options):
+def create_simulator(seed, load, repeat_index, tree_count, **options):
     """`repeat_index` changes the run's random draws, but neither the district nor its traffic."""
     defaults = {"coordinators": 2, "warmup": 900, "duration": 1200, "drain": ON_TIME_S + 5}
     document = generate_scenario(
@@ -69,7 +74,7 @@ def create_simulator(seed, load, repeat_index, is_whole, **options):
             seed, load, field=True, command=True, frequencies=8, given_plan=True, **defaults | options
         )
     )
-    document = document if is_whole else extract_tree(document)
+    document = extract_trees(document, tree_count) if tree_count else document
     document["backbone"] |= {"destinations": 200, "announces_per_s": 1}
     document["events"] = [event for event in document["events"] if event["type"] != "announce_burst"]
     return Simulator(parse_scenario(document | {"seed": seed + 10_000 * repeat_index}))
@@ -96,12 +101,14 @@ def run_case(arguments, options):
 @click.option("--seeds", default=HARD_SEEDS, show_default=True, callback=parse_seeds, help="Seeds, ranges.")
 @click.option("--load", "loads", type=int, multiple=True, default=[12_000], help="Of the district, an hour.")
 @click.option("--repeats", "repeat_count", type=click.IntRange(1), default=1, help="Runs of each case.")
-@click.option("--whole", "is_whole", is_flag=True, help="Simulate the whole district.")
+@click.option("--trees", "tree_count", type=click.IntRange(0), default=1, help="With neighbors; 0 for all.")
+@click.option("--overload", type=float, default=1.0, help="As for `ridgemesh scenario`.")
+@click.option("--overload-duration", type=int, default=900, help="As for `ridgemesh scenario`.")
 @click.option("--crowd", default="", help="As for `ridgemesh scenario`.")
 @click.option("--duration", type=click.IntRange(1), default=1200, show_default=True, help="Measured seconds.")
 @click.option("--jobs", "job_count", type=click.IntRange(1), help="Processes. Default: one per core.")
-def main(seeds, loads, repeat_count, is_whole, job_count, **options):
-    cases = list(product(seeds, loads, range(repeat_count), [is_whole]))
+def main(seeds, loads, repeat_count, tree_count, job_count, **options):
+    cases = list(product(seeds, loads, range(repeat_count), [tree_count]))
     late_shares, has_violation = {load: [] for load in loads}, False
     with ProcessPoolExecutor(job_count or os.cpu_count()) as executor:
         results = executor.map(run_case, cases, [options] * len(cases))

@@ -8,6 +8,7 @@ from support.cells import (
     PERIOD_S,
     create_cell_mesh,
     create_plans,
+    drop_frames,
     get_cell_status,
     get_mesh_time_s,
     install_plans,
@@ -30,12 +31,6 @@ PARENTS, FREQUENCIES = {"r1": "g0", "r2": "r1"}, {"g0": 1, "r1": 2, "r2": 3}
 
 def create_chain_mesh(**options):
     return create_cell_mesh(CHAIN, PARENTS, FREQUENCIES, **options)
-
-
-def drop_frames(host, is_dropped):
-    """Make `host` miss each frame for which `is_dropped(frame)`."""
-    receive_frame = host.radio.receive_frame
-    host.radio.receive_frame = lambda data, *rest: is_dropped(parse_frame(data)) or receive_frame(data, *rest)
 
 
 def move_handheld(mesh, name, relay):

@@ -58,3 +58,9 @@ def get_cell_status(host):
 def list_sent_frames(mesh, name, header_type, start_index=0):
     frames = (parse_frame(data) for sender, data in mesh.frames[start_index:] if sender == name)
     return [frame for frame in frames if isinstance(frame.header, header_type)]
+
+
+def drop_frames(host, is_dropped):
+    """Make `host` miss each frame for which `is_dropped(frame)`."""
+    receive_frame = host.radio.receive_frame
+    host.radio.receive_frame = lambda data, *rest: is_dropped(parse_frame(data)) or receive_frame(data, *rest)

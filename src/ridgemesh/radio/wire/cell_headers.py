@@ -113,6 +113,11 @@ class PollHeader(NamedTuple):
     confirms: bool = False  # A further poll follows a response that has packets.
 
     @property
+    def is_probe(self) -> bool:
+        """A probe follows a poll without waiting for its response. Only a child that missed that answers."""
+        return self.confirms and not self.grant_bytes
+
+    @property
     def needs_response(self) -> bool:
         """A poll with items needs one in any case. Otherwise this one only confirms the last response."""
         return bool(self.grant_bytes or self.may_continue)

@@ -24,13 +24,14 @@ _NEW_MESSAGE_HYSTERESIS = 0.33  # The message also serves as its update.
 _IDLE_HYSTERESIS = 1.4
 _BUSY_HYSTERESIS = 2.1  # It sends its unproven messages again.
 _IDLE_PRICE_WEIGHT = 0.4  # A move that needs an update or repeats messages adds to the load.
+_STEADY_PRICE_MAX, _HYSTERESIS_PER_PRICE = 2.0, 0.25  # A higher price also varies more.
 _FAILURE_COST = 0.5  # For each unacknowledged frame in a row, after the first `_FREE_FAILURE_COUNT`.
 _FREE_FAILURE_COUNT = 2
 _SCAN_SHARE = 0.25  # Of the windows in which it has no slot.
 _WEAK_SCAN_SHARE = 0.9
 _WEAK_COST = 0.8  # Of the link, with its missed frames.
 _SCAN_MIN_S = 1.0
-_CELL_TIMEOUT_S = 30.0  # Two periods.
+_CELL_TIMEOUT_MIN_S, _CELL_TIMEOUT_PERIOD_COUNT = 30.0, 2.2
 _LOSS_MISS_COUNT = 4
 _ATTACH_MARGIN_DB = 3.0  # Until the search has lasted `_SELECTIVE_SEARCH_S`.
 _SELECTIVE_SEARCH_S = 40.0
@@ -94,8 +95,14 @@ class HandheldCellAccess(SwitchingAccess):
             link = self._parts.link
             link.settle_entries([], link.list_entries(EntryState.SENT), 0, now_s)
         self._enter_cell()
-        self._timeout_s, self._scan_end_s, self._was_idle = now_s + _CELL_TIMEOUT_S, math.inf, False
+        self._scan_end_s, self._was_idle = math.inf, False
+        self._restart_timeout(now_s)
         self._modem.change_frequency(cell.frequency, now_s)
+
+    def _restart_timeout(self, now_s: float) -> None:
+        """The busier a cell is, the rarer are its frames."""
+        period_s, wait_s = self._congestion.pace
+        self._timeout_s = now_s + max(_CELL_TIMEOUT_PERIOD_COUNT * period_s + wait_s / 2, _CELL_TIMEOUT_MIN_S)
 
     def _get_search_interval_limit_s(self, now_s: float) -> float:
         if parent := self._get_live_parent(now_s):
@@ -141,6 +148,7 @@ class HandheldCellAccess(SwitchingAccess):
     def _change_cell(
         self, client: SlotClient, hysteresis: float, now_s: float, price_weight: float = 1.0
     ) -> bool:
+        hysteresis += _HYSTERESIS_PER_PRICE * price_weight * max(client.cell.price - _STEADY_PRICE_MAX, 0)
         if not client.is_congested:
             hysteresis -= min(
                 _FAILURE_COST * max(client.failure_count - _FREE_FAILURE_COUNT, 0), _BUSY_HYSTERESIS
@@ -176,7 +184,7 @@ class HandheldCellAccess(SwitchingAccess):
             if not is_selective or (cell.has_uplink and cell.margin_db >= _ATTACH_MARGIN_DB):
                 self._attach(relay, now_s)
         if self._client and self._client.relay == relay and self._mode is AccessMode.CELL:
-            self._timeout_s = now_s + _CELL_TIMEOUT_S
+            self._restart_timeout(now_s)
             if isinstance(header, CellHeader):
                 self._receive_cell_frame(self._client, frame, header, data, now_s)
 
@@ -193,7 +201,7 @@ class HandheldCellAccess(SwitchingAccess):
         self._end_scan(client, now_s)
         if client.slot_s < math.inf:
             return
-        is_busy = not is_idle and (client.awaits_grant or parts.link.list_entries(EntryState.ACCEPTED))
+        is_busy = client.awaits_grant or (not is_idle and parts.link.list_entries(EntryState.ACCEPTED))
         price_weight = _IDLE_PRICE_WEIGHT if is_idle or is_busy else 1.0
         if self._change_cell(client, _BUSY_HYSTERESIS if is_busy else _IDLE_HYSTERESIS, now_s, price_weight):
             return

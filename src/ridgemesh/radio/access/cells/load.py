@@ -5,18 +5,24 @@ from array import array
 from enum import IntEnum
 
 from ridgemesh.core.ports import RadioParameters
+from ridgemesh.radio.access.cells.periods import compute_needed_period_s
 from ridgemesh.radio.access.cells.plan import RelayPlan
 from ridgemesh.radio.planning.costs import PlannerSettings, create_planner_settings
 from ridgemesh.radio.wire.cell_headers import SlotAccess
 
 _MEMORY_S = 400.0
 _WAIT_MEMORY_S = 40.0
+# Utilization cannot exceed 1, so a lasting backlog adds to it in prices. A quick price would cause herding.
+_PRICED_WAIT_MEMORY_S = 150.0
+_UTILIZATION_PER_WAIT_S = 0.0035
 _REFERENCE_PERIOD_S = 15.0  # The utilization counts the overheads as if the tree had this period.
 _ACCESS_MEMORY_S = 150.0
 # Random access is due these slots: for each second, and for each decoded slot.
 _SLOTS_PER_S = 0.15
 _SLOTS_PER_ACCESS = 2.4
 _SLOTS_PER_S_PER_LEVEL = 0.12
+# The longer requests wait, the more of the time goes to grants instead.
+_SLOT_FACTOR_MAX, _SLOT_FACTOR_MIN, _SLOT_FACTOR_PER_WAIT_S = 1.2, 0.55, 0.009
 # A collision looks like an empty slot, and the more there are, the fewer retries arrive to show them.
 _LEVEL_CHANGES = {SlotAccess.FIRST_ATTEMPT: -0.1, SlotAccess.RETRY: 0.08, SlotAccess.LATE_RETRY: 0.4}
 _PRICE_PER_LEVEL = 0.5
@@ -53,11 +59,11 @@ class CellLoad:
         self.parent_price = self._path_cost = self._link_s = self._overhead_share = 0.0
         self._work_share = self._work_updated_s = self._level = self._level_updated_s = 0.0
         self._access_rate_per_s = 0.0  # Of decoded random access slots, at `_level_updated_s`.
-        self.wait_s = self._wait_updated_s = 0.0
+        self.wait_s = self._priced_wait_s = self._wait_updated_s = 0.0
 
     def apply_plan(self, plan: RelayPlan, cell_overhead_s: float, now_s: float) -> None:
         self._work_share, self._work_updated_s = plan.utilization, now_s
-        self.wait_s, self._wait_updated_s = 0.0, now_s
+        self.wait_s, self._priced_wait_s, self._wait_updated_s = 0.0, 0.0, now_s
         self._overhead_share = cell_overhead_s / _REFERENCE_PERIOD_S
         self.set_path(plan)
 
@@ -74,6 +80,10 @@ class CellLoad:
         """The share of time that visits, polls and the cell's packets need."""
         return self._work_share + self._overhead_share
 
+    @property
+    def needed_period_s(self) -> float:
+        return compute_needed_period_s(self.utilization, self.wait_s, self._priced_wait_s)
+
     def compute_cell_price(self, now_s: float) -> float:
         """Collisions count as no work, so the congestion level has a price of its own."""
         level_price = _PRICE_PER_LEVEL * max(self.get_congestion_level(now_s) - 1, 0)
@@ -86,7 +96,8 @@ class CellLoad:
     def _compute_price(self, is_from_cell: bool) -> float:
         settings = self._settings
         message_s = (settings.cell_message_s if is_from_cell else settings.link_message_s) + self._link_s
-        return self.parent_price + settings.compute_price(self.utilization) * message_s
+        utilization = self.utilization + _UTILIZATION_PER_WAIT_S * self._priced_wait_s
+        return self.parent_price + settings.compute_price(utilization) * message_s
 
     def record_work(self, duration_s: float, now_s: float) -> None:
         self._work_share *= math.exp((self._work_updated_s - now_s) / _MEMORY_S)
@@ -98,10 +109,9 @@ class CellLoad:
 
     def record_wait(self, wait_s: float, now_s: float) -> None:
         """`wait_s` is the age of the oldest request or packet for which the last window had no room."""
-        self.wait_s += (1 - math.exp((self._wait_updated_s - now_s) / _WAIT_MEMORY_S)) * (
-            wait_s - self.wait_s
-        )
-        self._wait_updated_s = now_s
+        elapsed_s, self._wait_updated_s = now_s - self._wait_updated_s, now_s
+        self.wait_s -= math.expm1(-elapsed_s / _WAIT_MEMORY_S) * (wait_s - self.wait_s)
+        self._priced_wait_s -= math.expm1(-elapsed_s / _PRICED_WAIT_MEMORY_S) * (wait_s - self._priced_wait_s)
 
     def get_congestion_level(self, now_s: float) -> float:
         return max(self._level - _CONGESTION_DECAY_PER_S * (now_s - self._level_updated_s), 0.0)
@@ -112,7 +122,8 @@ class CellLoad:
     def compute_slot_rate_per_s(self, now_s: float) -> float:
         """Return how many random access slots the cell needs."""
         rate_per_s = _SLOTS_PER_S + _SLOTS_PER_S_PER_LEVEL * self.get_congestion_level(now_s)
-        return rate_per_s + _SLOTS_PER_ACCESS * self._get_access_rate_per_s(now_s)
+        rate_per_s += _SLOTS_PER_ACCESS * self._get_access_rate_per_s(now_s)
+        return rate_per_s * max(_SLOT_FACTOR_MAX - _SLOT_FACTOR_PER_WAIT_S * self.wait_s, _SLOT_FACTOR_MIN)
 
     def record_access(self, access: SlotAccess, now_s: float) -> None:
         self._access_rate_per_s = self._get_access_rate_per_s(now_s) + 1 / _ACCESS_MEMORY_S

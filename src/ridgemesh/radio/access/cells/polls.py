@@ -5,7 +5,7 @@ import math
 from ridgemesh.radio.access.cells.children import ChildLink, ChildTable
 from ridgemesh.radio.access.cells.load import Activity
 from ridgemesh.radio.access.cells.packets import fill_frame, measure_bytes
-from ridgemesh.radio.access.cells.periods import compute_deadline_s, compute_needed_period_s
+from ridgemesh.radio.access.cells.periods import compute_deadline_s
 from ridgemesh.radio.access.cells.station import Station, measure_beacon_bytes
 from ridgemesh.radio.access.cells.timing import POLL_HEADER_BYTES, RESPONSE_HEADER_BYTES, TRANSMIT_JITTER_S
 from ridgemesh.radio.link.queue import QueueEntry
@@ -26,6 +26,7 @@ LINK_TIMEOUT_S = 55.0  # A packet without a report by then counts as lost.
 _POLL_COUNT_MAX = 6
 _RETRY_COUNT_MAX = 1
 _PERSISTENT_RETRY_COUNT_MAX = 3  # For an emergency, or while the child waits for a confirmation.
+_PROBE_MARGIN_S = 0.05  # For the response to be sensed.
 _TIMEOUT_GAIN = 1 / 32
 # Responses are confirmed on a link with this share of timeouts, and while no relay needs a longer period.
 _LOSSY_TIMEOUT_SHARE = 0.25
@@ -73,6 +74,8 @@ class Poller:
         self._has_sent_update = False  # Since the last poll.
         self._is_throttled = self._has_spare_time = False
         self._is_poll_due = self._awaits_response = False
+        self._probe: PollHeader | None = None  # It follows the poll that is on the air.
+        self._probe_end_s = math.inf  # If the last frame is a probe: when it ends on a clear channel.
         # Of the last poll.
         self._has_beacon = self._has_backlog = self._may_continue = self._confirms = False
 
@@ -80,19 +83,25 @@ class Poller:
     def _has_met(self) -> bool:
         return self._poll_count > self._failure_count
 
+    @property
+    def _was_probe_deferred(self) -> bool:
+        return self._poll_end_s > self._probe_end_s + _PROBE_MARGIN_S
+
     def start_exchange(self, child: ChildLink, interval_s: float, is_throttled: bool, now_s: float) -> None:
         """The polls state `interval_s`. With `is_throttled`, they grant less than the child usually sends."""
         load = self._station.load
         self.child, self._started_s, self.timer_s, self._interval_s = child.address, now_s, now_s, interval_s
         self._payload_s = self._poll_count = self._failure_count = 0
         self._is_poll_due, self._awaits_response, self._is_throttled = True, False, is_throttled
-        needed_s = max(child.needed_period_s, compute_needed_period_s(load.utilization, load.wait_s))
+        needed_s = max(child.needed_period_s, load.needed_period_s)
         self._has_spare_time = needed_s <= _SPARE_PERIOD_MAX_S
 
     def handle_timer(self, frequency: int, departure_s: float, now_s: float) -> bytes | None:
         """Send the next poll, or end the exchange. The relay must be free by `departure_s`."""
         child = self._children.get_record(self.child)
         assert child is not None
+        if self._awaits_response and self._probe:
+            return self._send_probe(child, self._probe, now_s)
         if self._awaits_response:
             child = self._handle_timeout(child, now_s)
         data = self._send_poll(child, frequency, departure_s, now_s) if self._is_poll_due else None
@@ -100,22 +109,49 @@ class Poller:
             self._finish_exchange(child, now_s)
         return data
 
+    def _send_probe(self, child: ChildLink, header: PollHeader, now_s: float) -> bytes:
+        """Carrier sense holds it until the end of a response, when the modem's latency would pass unused."""
+        station, timing = self._station, self._station.timing
+        header = header._replace(lateness_s=max(now_s - child.due_s, 0))
+        data = station.seal_frame(header, (), None, now_s)
+        station.modem.send_frame(data, now_s, senses_carrier=True)
+        self._children.put_record(
+            child._replace(sequence=header.sequence, history=header.history << 1 & HISTORY_MASK)
+        )
+        self._probe, self._probe_end_s = None, now_s + timing.get_airtime_s(len(data)) + TRANSMIT_JITTER_S
+        self._response_timeout_s, self.timer_s = self._compute_timeout_s(0), math.inf
+        return data
+
+    def _compute_timeout_s(self, grant_bytes: int) -> float:
+        timing = self._station.timing
+        return (
+            timing.latency_max_s
+            + timing.turnaround_s
+            + timing.get_airtime_s(RESPONSE_HEADER_BYTES + grant_bytes + 1)
+        )
+
     def _handle_timeout(self, child: ChildLink, now_s: float) -> ChildLink:
         station = self._station
         station.load.activity_s[Activity.POLL_TIMEOUT] += now_s - self._poll_end_s
         self._failure_count += 1
         self._awaits_response = False
-        entries = [
-            e for e in station.list_sent_entries(child.address) if e.frame_ids == child.sequence.to_bytes()
-        ]
+        sequence = (child.sequence - (self._probe_end_s < math.inf)) % POLL_SEQUENCE_MODULUS
+        entries = [e for e in station.list_sent_entries(child.address) if e.frame_ids == sequence.to_bytes()]
         is_persistent = self._confirms or any(entry.is_emergency for entry in entries)
         retry_count_max = _PERSISTENT_RETRY_COUNT_MAX if is_persistent else _RETRY_COUNT_MAX
-        self._is_poll_due = self._failure_count <= retry_count_max
+        has_left = self._was_probe_deferred and not (
+            is_persistent or (self._has_backlog and self._may_continue)
+        )
+        self._is_poll_due = self._failure_count <= retry_count_max and not has_left
         if sum(entry.payload_bytes for entry in entries) > _REPEATED_BYTES_MAX:
             entries = [entry for entry in entries if entry.is_emergency]
         station.link.settle_entries([], entries, child.address, now_s)
         # Later timeouts may only show that the child has left.
-        share = child.timeout_share + _TIMEOUT_GAIN * (1 - child.timeout_share) * (self._failure_count == 1)
+        return self._record_loss(child) if self._failure_count == 1 else child
+
+    @staticmethod
+    def _record_loss(child: ChildLink) -> ChildLink:
+        share = child.timeout_share + _TIMEOUT_GAIN * (1 - child.timeout_share)
         limit_bytes = round(child.limit_bytes * (_SHRINK_FACTOR if share > _SHRINK_TIMEOUT_SHARE else 1))
         return child._replace(timeout_share=share, limit_bytes=max(limit_bytes, _LIMIT_BYTES_MIN))
 
@@ -187,8 +223,21 @@ class Poller:
             child._replace(sequence=header.sequence, history=child.history << 1 & HISTORY_MASK)
         )
         self._record_airtime(Activity.POLL_PAYLOAD, POLL_HEADER_BYTES, len(data))
-        self._response_timeout_s = timing.latency_max_s + timing.turnaround_s
-        self._response_timeout_s += timing.get_airtime_s(RESPONSE_HEADER_BYTES + grant_bytes + 1)
+        self._response_timeout_s, self._probe, self._probe_end_s = (
+            self._compute_timeout_s(grant_bytes),
+            None,
+            math.inf,
+        )
+        if self._uses_probe(child) and grant_bytes >= _GRANT_BYTES_MIN:
+            self._response_timeout_s = timing.turnaround_s + _PROBE_MARGIN_S
+            self._probe = header._replace(
+                sequence=(header.sequence + 1) % POLL_SEQUENCE_MODULUS,
+                history=header.history << 1 & HISTORY_MASK,
+                grant_bytes=0,
+                has_backlog=True,
+                may_continue=True,
+                confirms=True,
+            )
         self._poll_count += 1
         self._has_beacon, self._is_poll_due = beacon is not None, False
         self._awaits_response = bool(payload_bytes or header.needs_response)
@@ -228,11 +277,17 @@ class Poller:
         )
         return max(grant_bytes, BACKLOG_STEP_BYTES) if takes_packets else 0
 
+    def _uses_probe(self, child: ChildLink) -> bool:
+        """After a miss, the cause may be a probe that has not sensed the response."""
+        return not (self._has_spare_time or child.miss_count)
+
     def _estimate_demand_bytes(self, child: ChildLink) -> int:
         if self._is_throttled:
             return max(round(_THROTTLED_GRANT_SHARE * child.mean_response_bytes), _GRANT_BYTES_MIN)
         if self._has_met:  # The child has just reported its backlog.
             return child.backlog_bytes
+        if self._uses_probe(child):
+            return BACKLOG_BYTES_MAX
         demand_bytes = max(_GRANT_BYTES_MIN, child.backlog_bytes + _GRANT_GAIN * child.mean_response_bytes)
         return round(demand_bytes * (_RETRY_GRANT_SHARE if self._failure_count else 1))
 
@@ -245,18 +300,23 @@ class Poller:
 
     def handle_frame_end(self, now_s: float) -> None:
         """Carrier sense can delay a poll, so its timeout starts when it has left."""
+        timing = self._station.timing
         if self.child and self._awaits_response:
             self._poll_end_s, self.timer_s = now_s, now_s + self._response_timeout_s
+            if self._was_probe_deferred:  # The response has ended.
+                self.timer_s = now_s + max(timing.latency_max_s - timing.get_airtime_s(POLL_HEADER_BYTES), 0)
 
     def receive_response(self, frame: Frame, header: ResponseHeader, frame_bytes: int, now_s: float) -> None:
         """A late response still delivers its packets, but only that to the last poll advances an exchange."""
         station, child = self._station, self._children.get_record(frame.sender)
         assert child is not None
         age = (child.sequence - header.sequence) % POLL_SEQUENCE_MODULUS
+        is_probed = self._probe_end_s < math.inf and child.address == self.child
+        is_current = age <= is_probed and child.address == self.child and self._awaits_response
         is_accepted = station.accept_hops(frame, now_s)
         taken, lost = split_entries(station.list_sent_entries(child.address), header.sequence, header.history)
         station.link.settle_entries(
-            station.retain_messages(taken, now_s), [] if age else lost, child.address, now_s
+            station.retain_messages(taken, now_s), [] if age > is_probed else lost, child.address, now_s
         )
         child = child._replace(
             history=(child.history | is_accepted << age) & HISTORY_MASK,
@@ -265,7 +325,15 @@ class Poller:
             limit_bytes=min(child.limit_bytes + _GROWTH_BYTES * (not lost), BACKLOG_BYTES_MAX),
             miss_count=0,
         )
-        if not age and child.address == self.child and self._awaits_response:
+        if is_current and is_probed and not age:  # The poll was lost, and the child waits for the next.
+            child = self._record_loss(child)
+            self._may_continue, self._is_poll_due, self._awaits_response, self.timer_s = (
+                True,
+                True,
+                False,
+                now_s,
+            )
+        elif is_current:
             mean_bytes = child.mean_response_bytes
             if self._poll_count <= self._failure_count + 1 and not self._is_throttled:
                 mean_bytes += MEAN_GAIN * (frame_bytes - RESPONSE_HEADER_BYTES - mean_bytes)
@@ -276,7 +344,7 @@ class Poller:
             )
             self._record_airtime(Activity.RESPONSE_PAYLOAD, RESPONSE_HEADER_BYTES, frame_bytes)
             airtime_s = station.timing.get_airtime_s(frame_bytes)
-            station.load.activity_s[Activity.TURNAROUND] += now_s - self._poll_end_s - airtime_s
+            station.load.activity_s[Activity.TURNAROUND] += max(now_s - self._poll_end_s - airtime_s, 0)
             is_continuing = self._may_continue and (self._has_backlog or header.backlog_bytes > 0)
             is_confirming = self._confirms and bool(frame.hops) and not is_continuing
             awaits_answers = is_confirming and self._has_spare_time and station.router.has_own_uplink

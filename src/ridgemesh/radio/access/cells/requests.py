@@ -15,7 +15,7 @@ _GRANT_ATTEMPT_COUNT_MAX = 4
 # A request counts as this old at once: after failed attempts, for the rest of a fragmented packet, and for
 # packets that arrived while the previous request waited.
 _ACCESS_AGES_S = {SlotAccess.RETRY: 8.0, SlotAccess.LATE_RETRY: 25.0}
-_FRAGMENT_AGE_S = 30.0
+_FRAGMENT_AGE_S, _FRAGMENTS_BYTES_MIN = 30.0, 180
 _INHERITED_AGE_SHARE, _INHERITED_AGE_MAX_S = 0.5, 20.0
 
 
@@ -61,7 +61,8 @@ class RequestQueue(AddressTable[GrantRequest]):
             age_s = max(
                 age_s, min(_INHERITED_AGE_SHARE * previous.measure_age_s(now_s), _INHERITED_AGE_MAX_S)
             )
-        age_s += _FRAGMENT_AGE_S * any(hop.packet.kind is PacketKind.FRAGMENT for hop in frame.hops)
+        has_fragment = any(hop.packet.kind is PacketKind.FRAGMENT for hop in frame.hops)
+        age_s += _FRAGMENT_AGE_S * (has_fragment or header.request_bytes >= _FRAGMENTS_BYTES_MIN)
         if previous and not previous.attempt_count:
             age_s = max(age_s, previous.measure_age_s(now_s))
         self.remove_record(frame.sender)

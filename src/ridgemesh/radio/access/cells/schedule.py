@@ -6,7 +6,7 @@ from ridgemesh.radio.access.cells.alignment import find_step
 from ridgemesh.radio.access.cells.children import ChildTable
 from ridgemesh.radio.access.cells.early_copies import list_due_emergencies, send_early_copy
 from ridgemesh.radio.access.cells.packets import fill_frame
-from ridgemesh.radio.access.cells.periods import Span, approach_period_s, compute_needed_period_s
+from ridgemesh.radio.access.cells.periods import Span, approach_period_s
 from ridgemesh.radio.access.cells.plan import RelayPlan
 from ridgemesh.radio.access.cells.polls import Poller
 from ridgemesh.radio.access.cells.station import Station
@@ -30,7 +30,7 @@ _FORCED_WINDOW_S = 3.6
 _BEHIND_PERIOD_COUNT, _BEHIND_WAIT_S = 0.75, 90.0
 _LINK_LIFETIME_S = 90.0  # After a longer interruption, a plan replaces all appointments.
 _EARLY_COPY_S = 1.5  # An early copy must not delay a visit.
-_AVAILABLE_MAX_S = 10.0  # Of one cell frame with its grants.
+_AVAILABLE_MAX_S = 11.0  # Of one cell frame with its grants.
 # A relay without an appointment here uses contention on this frequency, and answers within these times.
 _GUEST_FRAME_BYTES = 140
 _GUEST_ANSWER_S = 1.5
@@ -105,7 +105,7 @@ class RelaySchedule:
 
     def _compute_needed_period_s(self) -> float:
         """Return the longest period that a relay of this one's subtree needs."""
-        own_s = compute_needed_period_s(self._station.load.utilization, self._station.load.wait_s)
+        own_s = self._station.load.needed_period_s
         return max([own_s, *(child.needed_period_s for child in self._children.list_children())])
 
     def _update_period(self, now_s: float) -> None:
@@ -147,16 +147,19 @@ class RelaySchedule:
         ):
             limit_s = now_s + _FORCED_WINDOW_S
         limit_s = min(limit_s, departure_s, now_s + _AVAILABLE_MAX_S)
-        if is_aligned := self._is_aligned and not child:  # Polls for an orphan would disturb the grid anyway.
+        is_aligned = False
+        if self._is_aligned and not child:  # Polls for an orphan would disturb the grid anyway.
             start_s, end_s = find_step(station.timing, station.context.clock.get_mesh_time_s(now_s))
-            if start_s:
-                self._idle_end_s = min(now_s + start_s, departure_s)
-                station.load.record_work(self._idle_end_s - now_s, now_s)
+            is_aligned, limit_s = not start_s, min(limit_s, now_s + (start_s or end_s))
+            # Only a backlog justifies a frame between two steps, which disturbs the other cells.
+            has_backlog = cell.measure_wait_s([], now_s) > 0 or cell.has_emergency(cell_entries)
+            if start_s and not (has_backlog and limit_s - now_s >= self.cell_overhead_s + WINDOW_MIN_S):
+                self._idle_end_s = limit_s
+                station.load.record_work(limit_s - now_s, now_s)
                 return None
-            limit_s = min(limit_s, now_s + end_s)
         if limit_s >= now_s + _FORCED_WINDOW_S:
             self._long_window_s = now_s
-        if limit_s - now_s >= self.cell_overhead_s + WINDOW_MIN_S * (1 + is_aligned):
+        if limit_s - now_s >= self.cell_overhead_s + WINDOW_MIN_S:
             if data := self._send_unscheduled_frame(entries, limit_s, now_s):
                 return data
             data, has_beacon = cell.send_frame(

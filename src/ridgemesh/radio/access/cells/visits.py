@@ -25,7 +25,7 @@ _LATE_GAIN = 0.2  # A poll that seems late may only have waited for a clear chan
 _MISS_COUNT_MAX, _SILENT_COUNT_MAX = 5, 3  # Of visits without a poll, and without any frame of the parent.
 _STRONG_MARGIN_DB = 6.0
 _REJOIN_MISS_COUNT = 2  # A parent that then opens a window instead has probably lost the appointment.
-_QUOTA_GAIN, _QUOTA_BYTES_MIN = 1.2, 200  # Times the bytes that the last visit took.
+_QUOTA_GAIN, _QUOTA_BYTES_MIN = 1.1, 100  # Times the bytes that the last visit took.
 _STAY_EXCHANGE_COUNT = 3
 _UPDATE_BYTES = 60  # The time of a request for an update, with its preamble.
 _JOIN_TIMEOUT_S = 30.0
@@ -126,7 +126,11 @@ class Visitor:
             self._end_s = now_s
 
     def receive_poll(self, frame: Frame, header: PollHeader, frame_bytes: int, now_s: float) -> None:
-        if not self.is_visiting:
+        is_answered = (
+            self._polled_s > self._started_s
+            and header.sequence == (self._sequence + 1) % POLL_SEQUENCE_MODULUS
+        )
+        if not self.is_visiting or (header.is_probe and is_answered):
             return
         station, timing = self._station, self._station.timing
         delay_s = (station.context.parameters.jitter_s + TRANSMIT_JITTER_S) / 2

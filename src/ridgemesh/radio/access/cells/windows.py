@@ -31,7 +31,7 @@ from ridgemesh.radio.wire.cell_headers import (
     SlotHeader,
 )
 from ridgemesh.radio.wire.frame import Frame, measure_feedback_bytes
-from ridgemesh.radio.wire.proofs import list_recipients
+from ridgemesh.radio.wire.proofs import SHARE_COUNT_MAX, list_recipients, parse_aggregate_proof
 
 WINDOW_MIN_S = 1.1  # Of random access.
 
@@ -49,11 +49,14 @@ _HIGH_LEVEL = 2.5
 _ACCESS_WORK_S = 0.6
 _ACCESS_PACKET_WORK_S = 0.35
 _STARVED_S = 25.0  # One request of this age precedes the packets, or a long one might never fit.
+_HOLD_WAIT_S, _HOLD_S = 8.0, 10.0
+_STARVED_SHARE = 0.4  # Of the reserved time, which precedes even the packets.
 _WAIT_MAX_S = 100.0
 _WEAK_HANDHELD_COUNT = 24
 _WEAK_MARGIN_DB = 6.0
 _STRONG_MARGIN_DB = 9.0
 _BUSY_WEAK_MARGIN_DB = 4.0  # Above `_HIGH_UTILIZATION`.
+_CONFIRMED_ATTEMPT_COUNT = 3  # Of a proof. Then its handheld has probably left.
 _STAMP_ERROR_S = 0.2
 _PROMPT_ATTEMPT_COUNT = 2  # After these, a teammate's packet also goes to the root.
 _ATTEMPT_COUNT_MAX = 6  # Of a message at a root, which then retains it.
@@ -145,7 +148,7 @@ class CellServer:
         )
         budget_type = AlignedBudget if is_aligned else FrameBudget
         budget = budget_type(timing, size_bytes, limit_s - now_s - timing.turnaround_s)
-        candidates = station.list_candidates(entries, now_s)
+        candidates = station.list_candidates([e for e in entries if not self._is_held(e, now_s)], now_s)
         selected = self._fill_budget(budget, candidates, is_full, reserved_s, now_s)
         acks += self._requests.record_grants(budget.requesters, now_s)
         omitted = [item.entry for item in candidates if item not in selected]
@@ -166,6 +169,17 @@ class CellServer:
         self._access_served_s = min(served_s, self.window_end_s)
         return data, beacon is not None
 
+    def _is_held(self, entry: QueueEntry, now_s: float) -> bool:
+        """A root with a backlog lets an aggregate proof collect more shares, which then cost less."""
+        return (
+            self._station.load.wait_s > _HOLD_WAIT_S
+            and self._station.router.has_own_uplink
+            and not (entry.attempt_count or entry.is_emergency)
+            and compute_age_s(entry.queued_stamp, now_s) < _HOLD_S
+            and (proof := parse_aggregate_proof(self._station.link.queue.read_packet(entry))) is not None
+            and len(proof.shares) < SHARE_COUNT_MAX - 1
+        )
+
     def _fill_budget(
         self,
         budget: FrameBudget,
@@ -178,13 +192,15 @@ class CellServer:
         requests = [r for r in self._requests.list_requests(now_s) if r.is_emergency or not is_full]
         budget.add_requests(request for request in requests if request.is_emergency)
         budget.add_requests(request for request in requests[:1] if request.measure_age_s(now_s) > _STARVED_S)
-        selected = [item for item in candidates if self._add_packet(item, budget)]
+        selected = [item for item in candidates[:1] if self._add_packet(item, budget)]
+        budget.available_s -= _STARVED_SHARE * reserved_s
+        selected += (item for item in candidates[1:] if self._add_packet(item, budget))
         budget.add_requests(  # A longer slot costs less than a further one.
             request
             for request in requests
             if request.address in budget.grants and request.measure_age_s(now_s) > -STANDING_DELAY_S / 2
         )
-        budget.available_s -= reserved_s
+        budget.available_s -= (1 - _STARVED_SHARE) * reserved_s
         budget.add_requests(request for request in requests if request.measure_age_s(now_s) >= 0)
         return selected
 
@@ -198,7 +214,8 @@ class CellServer:
         handhelds = [
             handheld
             for handheld in dict.fromkeys(recipients)
-            if entry.is_emergency or self._weak_handhelds.get_record(handheld)
+            if entry.is_emergency
+            or (entry.attempt_count < _CONFIRMED_ATTEMPT_COUNT and self._weak_handhelds.get_record(handheld))
         ]
         if is_added := budget.add_item(candidate.size_bytes, handhelds, 0):
             for handheld in handhelds:
@@ -253,7 +270,7 @@ class CellServer:
         self.sent_s, self.grants_end_s, self.window_end_s = now_s, grants_end_s, grants_end_s + access_s
         link.feedback.record_frame()
         for item in selected:
-            if not (needs_ack(item.entry) or item.entry.attempt_count):
+            if not needs_ack(item.entry) and item.entry.attempt_count in (0, _CONFIRMED_ATTEMPT_COUNT):
                 for handheld in dict.fromkeys(list_recipients(item.hop.packet)):
                     if not ((weak := self._weak_handhelds.get_record(handheld)) and weak.owes_confirmation):
                         link.feedback.add_indication(handheld, keeps_acks=True)

@@ -1,0 +1,96 @@
+"""How a relay divides its time under load and loss."""
+
+from itertools import pairwise
+
+import pytest
+from support.cells import create_cell_mesh, drop_frames, list_sent_frames
+
+from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
+from ridgemesh.radio.wire.cell_headers import CellHeader, PollHeader, ResponseHeader, SlotHeader
+
+
+def create_busy_mesh(duration_s=500):
+    """Return a mesh in which `h2` has sent a packet every 25 s, and the others have kept its relay busy."""
+    names = [f"h{index}" for index in range(2, 8)]
+    mesh = create_cell_mesh(
+        "g0-r1 " + " ".join(f"r1-{name}" for name in names), {"r1": "g0"}, {"g0": 1, "r1": 2}, loss=0
+    )
+    for index in range(duration_s // 5):
+        if index % 5 == 0:
+            send_message(mesh, "h2", 15)
+        send_message(mesh, names[1 + index % 5], 100)
+        mesh["g0"].send_payload(mesh[names[1 + index % 5]].short_address, mesh.random.randbytes(100))
+        mesh.advance_time(5)
+    return mesh
+
+
+def send_message(mesh, name, size_bytes):
+    payload = mesh.random.randbytes(size_bytes)
+    packet = Packet(PacketKind.MESSAGE, mesh[name].short_address, UPLINK_ADDRESS, payload)
+    assert mesh[name].send_packet(packet)
+    return packet
+
+
+def drop_first_frame(host, is_dropped):
+    """Return a list that gets the frame."""
+    frames = []
+    drop_frames(host, lambda frame: not frames and is_dropped(frame) and not frames.append(frame))
+    return frames
+
+
+@pytest.mark.slow
+def test_period_follows_the_load_of_a_child():
+    mesh = create_busy_mesh()
+    assert list_sent_frames(mesh, "g0", PollHeader)[-1].header.period_s > 16
+    mesh.advance_time(900)
+    assert list_sent_frames(mesh, "g0", PollHeader)[-1].header.period_s < 13
+    assert mesh.transfer_payload("h2", "g0", timeout_s=25)
+
+
+@pytest.mark.slow
+def test_standing_request_replaces_random_access_in_a_busy_cell():
+    headers = [frame.header for frame in list_sent_frames(create_busy_mesh(900), "h2", SlotHeader)]
+    successors = [successor for header, successor in pairwise(headers) if header.is_standing]
+    assert len(successors) >= 5 and all(header.is_granted for header in successors)
+
+
+@pytest.mark.slow
+def test_probe_replaces_the_timeout_of_a_lost_poll():
+    mesh = create_busy_mesh()
+    start_index = len(mesh.frames)
+    dropped = drop_first_frame(mesh["r1"], lambda frame: isinstance(frame.header, PollHeader) and frame.hops)
+    mesh["g0"].send_payload(mesh["h2"].short_address, b"after the loss")
+    mesh.advance_time(60)
+    polls = [frame.header for frame in list_sent_frames(mesh, "g0", PollHeader, start_index)]
+    probe, repeated, *later = polls[polls.index(dropped[0].header) + 1 :]
+    answered = {frame.header.sequence for frame in list_sent_frames(mesh, "r1", ResponseHeader, start_index)}
+    assert probe.is_probe and probe.sequence in answered
+    assert repeated.lateness_s - probe.lateness_s < 1.5
+    later_probes = {header.sequence for header in later if header.is_probe}
+    assert later_probes and later_probes.isdisjoint(answered)
+    assert b"after the loss" in mesh["h2"].list_payloads()
+
+
+def test_lost_response_is_repeated_in_the_same_visit_if_there_is_time():
+    mesh = create_cell_mesh("g0-r1-h2", {"r1": "g0"}, {"g0": 1, "r1": 2}, loss=0)
+    dropped = drop_first_frame(
+        mesh["g0"], lambda frame: any(hop.packet.payload == b"repeated" for hop in frame.hops)
+    )
+    mesh["h2"].send_payload(UPLINK_ADDRESS, b"repeated")
+    while not dropped:
+        mesh.advance_time(0.5)
+    mesh.advance_time(5)
+    assert mesh["g0"].list_payloads() == [b"repeated"]
+
+
+def test_handheld_asks_for_a_proof_that_it_missed_together_with_a_grant():
+    mesh = create_cell_mesh("g0-h1", {}, {"g0": 1}, loss=0)
+    handheld = mesh["h1"]
+    handheld.radio.expect_proof(send_message(mesh, "h1", 10))
+    mesh.advance_time(12)
+    dropped = drop_first_frame(handheld, lambda frame: isinstance(frame.header, CellHeader) and frame.hops)
+    proof = Packet(PacketKind.PROOF, UPLINK_ADDRESS, handheld.short_address, bytes(49))
+    mesh["g0"].send_packet(proof)
+    mesh["g0"].send_payload(handheld.short_address, b"with a grant")
+    mesh.advance_time(20)
+    assert dropped[0].header.grants and len(dropped[0].hops) == 2 and proof in handheld.packets
