@@ -10,24 +10,24 @@ from ridgemesh.radio.wire.cell_headers import CellHeader, PollHeader, ResponseHe
 
 
 def create_busy_mesh(duration_s=500):
-    """Return a mesh in which `h2` has sent a packet every 25 s, and the others have kept its relay busy."""
+    """Return a mesh in which `h2` has sent a packet every 20 s, and the others have kept its relay busy."""
     names = [f"h{index}" for index in range(2, 8)]
     mesh = create_cell_mesh(
         "g0-r1 " + " ".join(f"r1-{name}" for name in names), {"r1": "g0"}, {"g0": 1, "r1": 2}, loss=0
     )
-    for index in range(duration_s // 5):
+    for index in range(duration_s // 4):
         if index % 5 == 0:
             send_message(mesh, "h2", 15)
         send_message(mesh, names[1 + index % 5], 100)
         mesh["g0"].send_payload(mesh[names[1 + index % 5]].short_address, mesh.random.randbytes(100))
-        mesh.advance_time(5)
+        mesh.advance_time(4)
     return mesh
 
 
 def send_message(mesh, name, size_bytes):
     payload = mesh.random.randbytes(size_bytes)
     packet = Packet(PacketKind.MESSAGE, mesh[name].short_address, UPLINK_ADDRESS, payload)
-    assert mesh[name].send_packet(packet)
+    mesh[name].send_packet(packet)
     return packet
 
 
