@@ -154,9 +154,11 @@ class CongestionControl:
         """
         if not is_emergency or self.emergencies.is_single(now_s):
             return is_emergency
-        is_overloaded = now_s < self._overload_s + _OVERLOAD_MEMORY_S * self._context.time_scale
-        is_overloaded |= self.get_level(now_s) >= _OVERLOAD_LEVEL
+        is_overloaded = self.has_overloaded_relay(now_s) or self.get_level(now_s) >= _OVERLOAD_LEVEL
         return is_overloaded and not self.emergencies.has_many_senders(now_s)
+
+    def has_overloaded_relay(self, now_s: float) -> bool:
+        return now_s < self._overload_s + _OVERLOAD_MEMORY_S * self._context.time_scale
 
     def record_overload(self, now_s: float) -> None:
         """Note that a relay in range, or this one, is full or saturated."""
