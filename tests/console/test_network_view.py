@@ -86,3 +86,20 @@ def test_card_shows_the_frequency_and_the_load_of_a_cell(cluster, open_console):
         "Cell on frequency 5 · 84% busy · 90% at the planned peak · another relay among its handhelds"
     )
     page.unroute_all(behavior="ignoreErrors")
+
+
+def test_overloaded_router_raises_a_banner_with_its_remedy(cluster, open_console):
+    def add_overload(route):
+        health = route.fetch().json()
+        report = {"overload_percent": 60, "handheld_count": 90, "age_s": 0, "uptime_s": 0}
+        fields = {"state": "congested", "remedy": {"action": "add_uplink", "call_sign": "Saddle"}}
+        routers = [router | fields | {"report": report} for router in health["routers"]]
+        route.fulfill(json=health | {"routers": routers})
+
+    page = open_console(cluster.clients["Base"])
+    page.route("**/health", add_overload)
+    page.get_by_role("link", name="Network").click()
+    card, banner = page.locator(".card", has_text="North"), page.locator("#warnings .banner", has_text="slow")
+    expect(card).to_contain_text("Overloaded 60% of the time. Give Saddle an uplink.")
+    expect(banner).to_contain_text("The radio is overloaded, so messages are slow. Give Saddle an uplink.")
+    page.unroute_all(behavior="ignoreErrors")

@@ -69,6 +69,34 @@ def test_level_falls_on_a_clear_channel_unless_the_relay_holds_the_messages(is_f
     assert level > 8 if is_full else level == 0
 
 
+@pytest.mark.parametrize(("last_delay_s", "is_saturated"), [(0.05, False), (4.0, True)])
+def test_level_falls_while_nothing_is_decoded_unless_the_channel_is_jammed(last_delay_s, is_saturated):
+    controller = create_controller()
+    record_delays(controller, [0.05, 2.0] * 20 + [last_delay_s])
+    level = controller.get_advertised_level(360)
+    assert level > 8 if is_saturated else level == 0
+
+
+def test_overload_share_follows_the_time_in_which_the_relay_is_full():
+    controller = create_controller()
+    for now_s in range(0, 3000, 10):
+        controller.record_frame(now_s % 40 == 0, now_s)
+    assert controller.get_overload_share(3000) == pytest.approx(0.25, abs=0.01)
+    controller.record_frame(True, 3000)  # Its last frame in contention.
+    assert controller.get_overload_share(5000) < 0.02
+
+
+@pytest.mark.parametrize(("frame_interval_s", "age_range_s"), [(10, (120, 120)), (120, (1000, 2000))])
+def test_overload_is_forgotten_sooner_on_an_idle_channel(frame_interval_s, age_range_s):
+    congestion = CongestionControl(create_context(FIRST_HANDHELD), LOADED_ROUTE, 0)
+    congestion.record_traffic(0)
+    assert congestion.get_overload_age_s(0) == math.inf
+    congestion.record_overload(0)
+    for now_s in range(0, 121, frame_interval_s):
+        congestion.record_traffic(now_s)
+    assert age_range_s[0] <= congestion.get_overload_age_s(120) <= age_range_s[1]
+
+
 @pytest.mark.parametrize(("retry_percent", "is_saturated"), [(80, True), (40, False)])
 def test_level_follows_the_retries_without_ready(retry_percent, is_saturated):
     controller = create_controller()
@@ -143,6 +171,8 @@ def test_crowd_of_hidden_handhelds_keeps_its_goodput_and_passes_emergencies():
     start_s = simulation.scheduler.now_s
     simulation.advance_time(300)
     assert sum((record.delivered_at_s or 0) > start_s for record in records) > 80
+    (health,) = coordinator.node.list_health_records(coordinator.host.now_s)
+    assert health["remedy"] == {"action": "add_gateway", "call_sign": "gateway0"}
     for handheld in simulation.handhelds[::50]:
         assert_delivered(simulation, handheld, coordinator, priority="emergency")
     simulation.assert_promises_kept()

@@ -77,3 +77,18 @@ def test_node_that_receives_nothing_is_avoided_and_named_until_it_recovers(name,
     simulation.advance_time(300)
     assert list_faults(simulation) == {}
     simulation.assert_promises_kept()
+
+
+@pytest.mark.parametrize("failure_count", [1, 2])
+def test_relay_takes_no_sequence_number_from_a_parent_that_acknowledges_nothing(failure_count):
+    context = create_context(FIRST_RELAY)
+    context.clock.adopt_timebase(bytes(4), 1000, 1000)
+    router = RelayRouter(context, 1000)
+    observe_gateways(router, 1000, sequence_age_s=0)
+    assert (router.parent, router.create_beacon(1000).sequence_number) == (NEAR_GATEWAY, 1000)
+    for _ in range(failure_count):
+        router.record_failure(NEAR_GATEWAY, 1010)
+    observe_gateways(router, 1030, sequence_age_s=0)
+    assert router.create_beacon(1030).sequence_number == (1030 if failure_count == 1 else 1000)
+    router.record_ack(NEAR_GATEWAY, NEAR_GATEWAY, 1040)
+    assert router.create_beacon(1040).sequence_number == 1030
