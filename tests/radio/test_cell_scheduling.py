@@ -1,33 +1,29 @@
 """How a relay divides its time under load and loss."""
 
-from itertools import pairwise
-
 import pytest
 from support.cells import create_cell_mesh, drop_frames, list_sent_frames
 
 from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
+from ridgemesh.radio.access.cells import windows
 from ridgemesh.radio.wire.cell_headers import CellHeader, PollHeader, ResponseHeader, SlotHeader
 
 
-def create_busy_mesh(duration_s=500):
-    """Return a mesh in which `h2` has sent a packet every 20 s, and the others have kept its relay busy."""
-    names = [f"h{index}" for index in range(2, 8)]
-    mesh = create_cell_mesh(
-        "g0-r1 " + " ".join(f"r1-{name}" for name in names), {"r1": "g0"}, {"g0": 1, "r1": 2}, loss=0
-    )
-    for index in range(duration_s // 4):
-        if index % 5 == 0:
-            send_message(mesh, "h2", 15)
-        send_message(mesh, names[1 + index % 5], 100)
-        mesh["g0"].send_payload(mesh[names[1 + index % 5]].short_address, mesh.random.randbytes(100))
-        mesh.advance_time(4)
+def create_busy_mesh():
+    """Return a mesh whose relay has been saturated for 400 s."""
+    names = [f"h{index}" for index in range(2, 7)]
+    links = "g0-r1 " + " ".join(f"r1-{name}" for name in names)
+    mesh = create_cell_mesh(links, {"r1": "g0"}, {"g0": 1, "r1": 2}, loss=0)
+    for name in names * 18:
+        mesh[name].send_payload(UPLINK_ADDRESS, mesh.random.randbytes(100))
+        mesh["g0"].send_payload(mesh[name].short_address, mesh.random.randbytes(100))
+        mesh.advance_time(4.5)
     return mesh
 
 
 def send_message(mesh, name, size_bytes):
     payload = mesh.random.randbytes(size_bytes)
     packet = Packet(PacketKind.MESSAGE, mesh[name].short_address, UPLINK_ADDRESS, payload)
-    mesh[name].send_packet(packet)
+    assert mesh[name].send_packet(packet)
     return packet
 
 
@@ -47,11 +43,16 @@ def test_period_follows_the_load_of_a_child():
     assert mesh.transfer_payload("h2", "g0", timeout_s=25)
 
 
-@pytest.mark.slow
-def test_standing_request_replaces_random_access_in_a_busy_cell():
-    headers = [frame.header for frame in list_sent_frames(create_busy_mesh(900), "h2", SlotHeader)]
-    successors = [successor for header, successor in pairwise(headers) if header.is_standing]
-    assert len(successors) >= 5 and all(header.is_granted for header in successors)
+@pytest.mark.parametrize(("interval_s", "is_standing"), [(25, True), (120, False)])
+def test_frequent_sender_in_a_busy_cell_needs_no_random_access(interval_s, is_standing, monkeypatch):
+    monkeypatch.setattr(windows, "_HIGH_UTILIZATION", 0)
+    mesh = create_cell_mesh("g0-h1", {}, {"g0": 1}, loss=0)
+    for _ in range(20):
+        send_message(mesh, "h1", 15)
+        mesh.advance_time(interval_s)
+    headers = [frame.header for frame in list_sent_frames(mesh, "h1", SlotHeader)[-6:]]
+    assert all(header.is_granted for header in headers) == is_standing
+    assert len(mesh["g0"].list_payloads()) >= 19
 
 
 @pytest.mark.slow
@@ -60,7 +61,7 @@ def test_probe_replaces_the_timeout_of_a_lost_poll():
     start_index = len(mesh.frames)
     dropped = drop_first_frame(mesh["r1"], lambda frame: isinstance(frame.header, PollHeader) and frame.hops)
     mesh["g0"].send_payload(mesh["h2"].short_address, b"after the loss")
-    mesh.advance_time(60)
+    mesh.advance_time(50)
     polls = [frame.header for frame in list_sent_frames(mesh, "g0", PollHeader, start_index)]
     probe, repeated, *later = polls[polls.index(dropped[0].header) + 1 :]
     answered = {frame.header.sequence for frame in list_sent_frames(mesh, "r1", ResponseHeader, start_index)}
