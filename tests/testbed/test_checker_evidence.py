@@ -480,7 +480,7 @@ def test_search_after_a_deferral_leaves_the_reply_with_the_gateway_that_queued_i
 @pytest.mark.parametrize(
     ("gateway", "handheld", "is_same_link", "expected_outcomes"),
     [
-        ("gateway0", "handheld0", True, {}),
+        ("gateway0", "handheld0", True, {"link_closed": 1}),
         ("gateway0", "handheld0", False, {"dropped": 1}),
         ("gateway0", "handheld1", True, {"dropped": 1}),
         ("gateway1", "handheld0", True, {"dropped": 1}),

@@ -56,6 +56,7 @@ class ContactLog:
         self._requests: dict[tuple[str, bytes], _Request] = {}  # By gateway and reply address; forwarded.
         self._contact_times_s: dict[tuple[int, int], float] = {}  # By handheld and peer.
         self._servers: dict[int, tuple[str, float]] = {}
+        self.closed_link_count = 0  # Of packets that would be replies, had their link not been closed.
         self._closed_links: set[tuple[str, int, bytes]] = set()  # Decoding gateway, handheld and id prefix.
 
     def record_link_close(self, gateway: str, handheld: int, link_prefix: bytes) -> None:
@@ -101,6 +102,7 @@ class ContactLog:
             is_anonymous = is_on_accepted_link
             is_closed = (gateway, handheld, packet.destination[:PREFIX_BYTES]) in self._closed_links
             if is_closed and packet.destination_type is DestinationType.LINK:
+                self.closed_link_count += self._scheduler.now_s <= contacted_at_s + CONTACT_LIFETIME_S
                 return None
             content = _extract_content(packet)
             if packet.destination_type is not DestinationType.LINK or packet.context == Context.LINK_CLOSE:

@@ -161,7 +161,8 @@ class ReplyChecker:
             self._check_reply(content)
 
     def count_outcomes(self) -> dict[str, int]:
-        return dict(self._outcomes + Counter(undecided=len(self._pending)))
+        others = Counter(undecided=len(self._pending), link_closed=self.contacts.closed_link_count)
+        return dict(self._outcomes + others)
 
     def _record_result(self, gateway: str, result: DeliveryResult) -> None:
         """A retry delay is the airtime of the gateway's backlog, so a short one shows that there was room."""
