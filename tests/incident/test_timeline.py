@@ -241,7 +241,7 @@ def test_answer_names_its_callout_and_the_search_finds_a_callout_and_a_coordinat
     )
     for search, expected_text in (
         ("call-out", "Muster"),
-        ("coming", "Coming in 15 minutes (to “Muster”)"),
+        ("coming muster", "Coming in 15 minutes"),
         ("32T MS 10719 56742", "Hat"),
         ("46.55832, 7.83521", "Hat"),
     ):

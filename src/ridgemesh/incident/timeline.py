@@ -41,6 +41,7 @@ class TimelineEvent(NamedTuple):
     delivery: str = ""  # Of a coordinator's message.
     is_private: bool = False
     message_id: str = ""
+    callout_text: str = ""  # The start of the call-out to which an answer belongs.
 
 
 @dataclass(frozen=True, slots=True)
@@ -78,7 +79,7 @@ class Timeline:
             self._create_boundary_events("closed", incident.end_s, incident.closed_by),
         ):
             kind = event.kind + " call-out" * (event.kind == NoticeKind.CALLOUT)
-            fields = kind, event.sender, event.recipient, event.text, event.delivery
+            fields = kind, event.sender, event.recipient, event.text, event.delivery, event.callout_text
             if all(word in _fold_text(" ".join(fields)) for word in words) or _is_at_point(event, point):
                 yield event
 
@@ -106,17 +107,13 @@ class Timeline:
             delivery,
             bool(row.is_private),
             row.message_id.hex(),
+            shorten(row.callout_text or "", 50, placeholder="…"),
         )
 
     def _describe_content(self, row: TimelineRow) -> str:
         if row.kind == "answer":
             delay_s = row.arrival_delay_s
-            answer = _ANSWER_TEXTS.get(delay_s) or f"Coming in {(delay_s or 0) // 60} minutes"
-            return (
-                f"{answer} (to “{shorten(row.callout_text, 50, placeholder='…')}”)"
-                if row.callout_text
-                else answer
-            )
+            return _ANSWER_TEXTS.get(delay_s) or f"Coming in {(delay_s or 0) // 60} minutes"
         if row.kind == NoticeKind.TEAM:
             names = ", ".join(member.call_sign for member in self._list_team_members(row))
             if row.team:

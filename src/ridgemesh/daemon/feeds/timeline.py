@@ -52,6 +52,8 @@ def describe_event(event: TimelineEvent) -> str:
     details = [] if event.lat is None else [f"{event.lat:.5f}, {event.lon:.5f}"]
     if event.time_s - event.written_at_s > _WRITTEN_DELAY_S_MIN:
         details.append(f"written {_format_written_time(event)}")
+    if event.callout_text:
+        details.append(f"to “{event.callout_text}”")
     details += ["private"] * event.is_private
     return " ".join([event.text, *(f"[{detail}]" for detail in details)]).strip()
 

@@ -73,7 +73,7 @@ function createEventRow(event) {
       createChip(["sos", "emergency"].includes(event.kind) ? "danger" : "neutral", kind),
       createElement("small", {}, formatTime(event.time_s)),
     ),
-    createElement("p.text", {}, event.text),
+    createElement("p.text", {}, event.callout_text ? `${event.text} (to “${event.callout_text}”)` : event.text),
     createElement("small", {}, details.filter(Boolean).join(" · ")),
   );
 }
