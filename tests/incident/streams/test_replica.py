@@ -300,3 +300,21 @@ def test_lone_new_coordinator_never_shows_an_ended_sos_as_open(is_in_checkpoint,
         simulation.advance_time(0.05)
         states.update(list_alert_states(night))
     assert states == {"cancelled"}
+
+
+@pytest.mark.slow
+def test_history_that_all_coordinators_have_from_an_earlier_release_is_numbered_once():
+    simulation = create_command_district(4, handheld_count=0)
+    *upgraded, newcomer = simulation.coordinators
+    logs, bodies = (
+        [node.node.messenger.log for node in upgraded],
+        create_position_entries([bytes(16)], range(1, 2001)),
+    )
+    stop_nodes(simulation, *simulation.coordinators)
+    for node, log in zip(upgraded, logs, strict=True):
+        log.merge_entries(bodies, 1e9, 0)
+        simulation.restart_node(node)
+    simulation.advance_time(60)
+    assert sum(node.node.replica.streams.own_end - 1 for node in upgraded) == len(bodies)
+    start_coordinator(simulation, newcomer)
+    assert get_log_status(newcomer)["entry_count"] == len(bodies)

@@ -44,6 +44,7 @@ _OWNERSHIP_HOLD_DOWN_S = 10.0  # After a storage failure.
 _ADOPTION_INTERVAL_S = 0.05
 # More old rows than this are numbered only after the catch-up, in which other streams may settle them.
 _PROMPT_ADOPTION_COUNT_MAX = 1000
+_ADOPTION_TURN_S, _ADOPTION_TURN_COUNT_MAX = 5.0, 4
 _PEER_DECODER, _STORE_DECODER = msgpack.Decoder(PeerMessage), msgpack.Decoder(StoreResponse)
 
 
@@ -81,10 +82,11 @@ class StreamReplica:
         self._reassembler = MessageAssembler()
         self._failure_count = 0
         self._change_counts = log.change_count, log.message_change_count  # At the last numbering.
-        self._active_at_s = self._adoption_due_s = now_s
+        self._active_at_s = self._adoption_due_s = self._incomplete_at_s = now_s
         self._numbering_retry_s = self._heard_at_s = self._prompt_reply_deadline_s = -math.inf
         self._maintenance_due_s = now_s + HEARTBEAT_INTERVAL_S
         self._is_registered = False  # Ever since the boot.
+        self._has_many_old_rows = streams.count_old_rows() > _PROMPT_ADOPTION_COUNT_MAX
         self._join_entry_count = log.read_head().row_id
         self._awaited_peers = set(self.list_peers())
         self._reply_deadline_s = now_s + _UPLINK_TIMEOUT_S
@@ -248,9 +250,7 @@ class StreamReplica:
             self._adoption_due_s = now_s + _STORAGE_RETRY_S
         keys, log.unreplicated_keys, end_sequence = log.unreplicated_keys, [], streams.own_end
         with self.errors:
-            is_adopting = is_adoption_due and (
-                streams.count_old_rows() <= _PROMPT_ADOPTION_COUNT_MAX or not self.is_log_incomplete(now_s)
-            )
+            is_adopting = is_adoption_due and self._may_adopt_rows(now_s)
             streams.number_rows(includes_old_rows=is_adopting)
             if is_adopting:
                 self._adoption_due_s = now_s + _ADOPTION_INTERVAL_S if streams.count_old_rows() else math.inf
@@ -265,6 +265,16 @@ class StreamReplica:
             for key in keys:
                 if sequence := streams.get_own_sequence(key):
                     self.commits.add_wait(key, sequence, now_s)
+
+    def _may_adopt_rows(self, now_s: float) -> bool:
+        """After an upgrade, all coordinators have the same old rows. They take turns to number them."""
+        if not self._has_many_old_rows:
+            return True
+        if self.is_log_incomplete(now_s):
+            self._incomplete_at_s = now_s
+        own_rank = compute_rank(self._context.short_address)
+        turn_index = sum(compute_rank(peer) < own_rank for peer in self.publisher.list_online_peers(now_s))
+        return now_s > self._incomplete_at_s + _ADOPTION_TURN_S * min(turn_index, _ADOPTION_TURN_COUNT_MAX)
 
     def _receive_peer_message(self, sender: Member, message: PeerMessage, now_s: float) -> None:
         address = sender.short_address
