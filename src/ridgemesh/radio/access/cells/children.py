@@ -20,6 +20,7 @@ class ChildLink(NamedTuple):
     lag_s: float = 0.0  # For each miss, a child that has not heard `interval_s` comes this much later.
     needed_period_s: float = 0.0  # Of its subtree.
     timeout_share: float = 0.0  # Of its polls.
+    has_loss: bool = False  # Since the last long frame that arrived. Only a second loss shrinks the frames.
     backlog_bytes: int = 0
     mean_response_bytes: float = 0.0
     limit_bytes: int = BACKLOG_BYTES_MAX
@@ -41,7 +42,7 @@ class ChildTable(AddressTable[ChildLink]):
 
     def __init__(self, station: Station) -> None:
         super().__init__(
-            station.context.arena, "cell_children", CHILD_COUNT_MAX, "dfeeeeHeHBBB?Bb", ChildLink
+            station.context.arena, "cell_children", CHILD_COUNT_MAX, "dfeeee?HeHBBB?Bb", ChildLink
         )
         self._station = station
 

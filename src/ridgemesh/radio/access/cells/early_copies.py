@@ -8,13 +8,16 @@ from ridgemesh.radio.access.cells.station import Station
 from ridgemesh.radio.link.queue import EntryState, QueueEntry, compute_age_s, create_stamp
 from ridgemesh.radio.wire.cell_headers import UnsolicitedHeader
 
-_COPY_COUNT = 5  # With the attempts in visits.
+_COPY_COUNT = 4  # With the attempts in visits.
 _COPY_INTERVAL_S = 2.0
 _COPY_BYTES_MAX = 140
+_PERIOD_MAX_S = 14.0  # In a busier tree, most copies collide, and destroy other frames.
 
 
 def list_due_emergencies(station: Station, now_s: float) -> list[QueueEntry]:
     """Return the emergencies that need another early copy, with their next hops."""
+    if station.period_s > _PERIOD_MAX_S:
+        return []
     return [
         entry._replace(next_hop=station.router.get_next_hop(entry))
         for entry in station.link.queue.list_entries()

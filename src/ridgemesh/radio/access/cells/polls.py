@@ -31,7 +31,7 @@ _TIMEOUT_GAIN = 1 / 32
 # Responses are confirmed on a link with this share of timeouts, and while no relay needs a longer period.
 _LOSSY_TIMEOUT_SHARE = 0.25
 _SPARE_PERIOD_MAX_S = 14.0
-_ANSWER_DELAY_S = 0.6  # A root with spare time delays the confirmation, which then has the answers too.
+_ANSWER_DELAY_S = 0.6  # With spare time or an emergency, a root's confirmation waits for the answers.
 _REPEATED_BYTES_MAX = 60  # A longer payload waits until a response shows that it was lost.
 _GRANT_BYTES_MIN = 136  # The longest packet.
 _GRANT_GAIN = 2.2  # Times the mean response. The grant sets the timeout, so a larger one wastes time.
@@ -39,7 +39,6 @@ _RETRY_GRANT_SHARE = 0.3
 _FULL_GRANT_BYTES = 60
 _THROTTLED_GRANT_SHARE = 0.5  # Of the mean response.
 # A long frame on a weak link can overlap an interferer's frame every time, which lengthens the backlog.
-_SHRINK_TIMEOUT_SHARE = 0.2
 _SHRINK_FACTOR = 0.6
 _GROWTH_BYTES = 80
 _LIMIT_BYTES_MIN = _GRANT_BYTES_MIN
@@ -67,7 +66,7 @@ class Poller:
 
     def __init__(self, station: Station, children: ChildTable) -> None:
         self._station, self._children = station, children
-        self.child = self._poll_count = self._failure_count = 0
+        self.child = self._poll_bytes = self._poll_count = self._failure_count = 0
         self.timer_s = math.inf
         self._started_s = self._interval_s = self._payload_s = 0.0  # Of the visit.
         self._poll_end_s = self._response_timeout_s = 0.0
@@ -152,8 +151,10 @@ class Poller:
     @staticmethod
     def _record_loss(child: ChildLink) -> ChildLink:
         share = child.timeout_share + _TIMEOUT_GAIN * (1 - child.timeout_share)
-        limit_bytes = round(child.limit_bytes * (_SHRINK_FACTOR if share > _SHRINK_TIMEOUT_SHARE else 1))
-        return child._replace(timeout_share=share, limit_bytes=max(limit_bytes, _LIMIT_BYTES_MIN))
+        limit_bytes = round(child.limit_bytes * (_SHRINK_FACTOR if child.has_loss else 1))
+        return child._replace(
+            timeout_share=share, has_loss=True, limit_bytes=max(limit_bytes, _LIMIT_BYTES_MIN)
+        )
 
     def _finish_exchange(self, child: ChildLink, now_s: float) -> None:
         station, duration_s = self._station, min(now_s - self._started_s, child.interval_s)
@@ -238,7 +239,7 @@ class Poller:
                 may_continue=True,
                 confirms=True,
             )
-        self._poll_count += 1
+        self._poll_count, self._poll_bytes = self._poll_count + 1, len(data)
         self._has_beacon, self._is_poll_due = beacon is not None, False
         self._awaits_response = bool(payload_bytes or header.needs_response)
         self.timer_s = math.inf if self._awaits_response else now_s
@@ -339,6 +340,7 @@ class Poller:
                 mean_bytes += MEAN_GAIN * (frame_bytes - RESPONSE_HEADER_BYTES - mean_bytes)
             child = child._replace(
                 timeout_share=child.timeout_share * (1 - _TIMEOUT_GAIN),
+                has_loss=child.has_loss and max(frame_bytes, self._poll_bytes) < _LIMIT_BYTES_MIN,
                 mean_response_bytes=mean_bytes,
                 needs_beacon=child.needs_beacon and not self._has_beacon,
             )
@@ -346,8 +348,11 @@ class Poller:
             airtime_s = station.timing.get_airtime_s(frame_bytes)
             station.load.activity_s[Activity.TURNAROUND] += max(now_s - self._poll_end_s - airtime_s, 0)
             is_continuing = self._may_continue and (self._has_backlog or header.backlog_bytes > 0)
-            is_confirming = self._confirms and bool(frame.hops) and not is_continuing
-            awaits_answers = is_confirming and self._has_spare_time and station.router.has_own_uplink
+            has_emergency = any(hop.packet.is_emergency for hop in frame.hops)
+            is_confirming = (has_emergency or (self._confirms and bool(frame.hops))) and not is_continuing
+            awaits_answers = station.router.has_own_uplink and (
+                has_emergency or (is_confirming and self._has_spare_time)
+            )
             self._is_poll_due, self._awaits_response = is_continuing or is_confirming, False
             self.timer_s = now_s + _ANSWER_DELAY_S * awaits_answers
         self._children.put_record(child)

@@ -45,6 +45,7 @@ _GRANT_TIMEOUT_S = 50.0  # Plus a period, and twice the wait that the cell adver
 _ACK_TIMEOUT_S = 60.0  # The next cell frame nearly always settles a packet sooner.
 _LATENESS_MAX_S = 0.03  # A host that wakes later leaves its slot unused.
 _EMERGENCY_BYTES_MAX = 70
+_EMERGENCY_COPY_COUNT = 3  # Of a request, in one window.
 _STANDING_EXCESS_BYTES = 20
 _MISS_COUNT_MAX = 8
 _INQUIRY_AGE_MAX_S = 150
@@ -108,6 +109,7 @@ class SlotClient:
         self._demand = DemandEstimator()
         self._standing_bytes = 0  # Of the request at `_requested_s`, if that is a standing one.
         self._has_requested_emergency = False
+        self._copy_count = 0  # Of an emergency's request, in the current window.
         self._miss_mask = 0  # Bit i is set if the cell frame `window.sequence - 1 - i` was missed.
         self._received_s = self._missed_since_s = self._inquiry_since_s = math.inf
 
@@ -115,6 +117,10 @@ class SlotClient:
     def is_congested(self) -> bool:
         """Whether collisions explain this handheld's failures."""
         return self.window.congestion_level >= _CONGESTED_LEVEL
+
+    @property
+    def _is_cell_busy(self) -> bool:
+        return self.window.payload_bytes == SLOT_PAYLOAD_BYTES[0]
 
     @property
     def awaits_grant(self) -> bool:
@@ -162,7 +168,9 @@ class SlotClient:
             self._inquiry_since_s = math.inf
         if self._standing_bytes and self._exceeds_standing_request(now_s):
             self._requested_s, self._standing_bytes = -math.inf, 0
-        self._may_contend = self._grant_bytes is None and not self._sent_frames
+        has_emergency = self._link.emergency_due_s <= now_s
+        self._may_contend = self._grant_bytes is None and (has_emergency or not self._sent_frames)
+        self._copy_count = 0
 
     def _count_misses(self, sequence: int, now_s: float) -> None:
         miss_count = (sequence - self.window.sequence - 1) % CELL_SEQUENCE_MODULUS
@@ -249,24 +257,25 @@ class SlotClient:
         )
 
     def _compute_request_bytes(self, omitted: list[Candidate], is_granted: bool) -> int:
-        """Without `omitted`, a request is a standing one. A cell whose slots hold no packet is busy."""
+        """Without `omitted`, a request is a standing one."""
         limit_bytes = min(REQUEST_BYTES_MAX, self._timing.frame_bytes_max - SLOT_HEADER_BYTES)
         if omitted:
             size_bytes = measure_bytes(fill_frame(omitted, limit_bytes)[0])
             return min(size_bytes + self._demand.compute_padding_bytes(self._pace.wait_s), limit_bytes)
-        is_busy = self.window.payload_bytes == SLOT_PAYLOAD_BYTES[0]
-        return self._demand.compute_standing_bytes(self._pace.wait_s) if is_granted and is_busy else 0
+        return (
+            self._demand.compute_standing_bytes(self._pace.wait_s) if is_granted and self._is_cell_busy else 0
+        )
 
     def send_frame(self, now_s: float) -> bytes | None:
         """Send the packets that fit the slot at `slot_s`, and request a grant for the others."""
-        is_late, self.slot_s = now_s > self.slot_s + _LATENESS_MAX_S, math.inf
+        start_s, self.slot_s = self.slot_s, math.inf
         is_granted = self._grant_bytes is not None
         limit_bytes = self.window.payload_bytes if self._grant_bytes is None else self._grant_bytes
         inquiry_age_s = 0
         if self._inquiry_since_s < math.inf:
             inquiry_age_s = min(math.ceil(now_s - self._inquiry_since_s) + 1, _INQUIRY_AGE_MAX_S)
         candidates = self._list_candidates(now_s)
-        if not is_granted and candidates and candidates[0].entry.is_emergency:
+        if not (is_granted or self._is_cell_busy) and candidates and candidates[0].entry.is_emergency:
             # It takes further slots, because a grant would come only with the next cell frame.
             free_bytes = (
                 self._timing.find_frame_bytes(self.window.end_s - GUARD_S - now_s) - SLOT_HEADER_BYTES
@@ -274,7 +283,7 @@ class SlotClient:
             if candidates[0].size_bytes <= min(free_bytes, _EMERGENCY_BYTES_MAX):
                 limit_bytes = max(limit_bytes, candidates[0].size_bytes)
         selected, omitted = fill_frame(candidates, limit_bytes - bool(inquiry_age_s))
-        if is_late:
+        if now_s > start_s + _LATENESS_MAX_S:
             return None
         has_emergency = self._link.emergency_due_s <= now_s
         if not (is_granted or has_emergency) and (data := self._transceiver.take_standalone_frame(now_s)):
@@ -302,9 +311,18 @@ class SlotClient:
         self._link.record_attempts(
             [item.entry for item in selected], frame_id, lambda _: now_s + _ACK_TIMEOUT_S, now_s
         )
-        if selected or request_bytes or inquiry_age_s:
+        if (selected or request_bytes or inquiry_age_s) and not self._copy_count:
             received_s = now_s + self._timing.get_airtime_s(len(data)) + self._timing.turnaround_s
             self._sent_frames.append(_SentFrame(frame_id, received_s, header))
         self._requested_s, self._has_requested_emergency = -math.inf, False
         self._standing_bytes = 0
+        if header.is_emergency and not (is_granted or selected):
+            self._schedule_copy(start_s)
         return data
+
+    def _schedule_copy(self, start_s: float) -> None:
+        """Repeat an emergency's request of the slot at `start_s`. A packet would collide far more often."""
+        window, self._copy_count = self.window, self._copy_count + 1
+        start_s += window.slot_s * self._context.random.randint(1, 2)
+        if self._copy_count < _EMERGENCY_COPY_COUNT and start_s + window.slot_s / 2 < window.end_s:
+            self.slot_s = start_s
