@@ -1,6 +1,6 @@
 # The log of `command`
 
-The stream log works end to end behind `RIDGEMESH_STREAM_LOG=1`, and is off by default. [The manual](../docs/internals/incident-log.md) has its formats. This entry has the decisions, the measurements, and [what remains](#remaining-work) before it can replace the digest log.
+The stream log has replaced the digest log. [The manual](../docs/internals/incident-log.md) has its formats. This entry has the decisions, the measurements, [the switch-over](#the-switch-over), and [what remains](#remaining-work).
 
 ## Problem
 
@@ -19,7 +19,7 @@ Only a record that does not fit beside its proof, or that the gateway refuses, t
 **An incarnation is one boot.** A stored incarnation would be reused by a disk that is copied back, and two different entries would then share a number without anyone noticing. The price is a stream for each boot that logs anything. Peers compare 64 bucket digests, and exchange ranges only for the buckets that differ.
 
 **Rows are numbered after they are logged.** The log's own code has no hook. Any row that no stream has gets the next number, and a restart numbers anew whatever no gateway and no other stream has. A crash, a recovery and the upgrade from the digest log are then the same case.
-The two tables are created only when the switch is on, and a recovery omits them.
+A recovery omits the two tables.
 
 **Peers exchange plain entries, and only stores get sealed ones.** The member channel already authenticates a peer. The header, signature and tag add about 115 bytes to an entry of about 100, which would have put 20 coordinators above the target.
 
@@ -107,36 +107,85 @@ With the benchmark's 300 announces a second on those slow uplinks, both logs col
 - **A sticky owner can starve a handheld,** if it lacks the key or the handheld does not accept its signature. The digest log's random winner had covered that. Such an owner now passes the envelope on.
 - **A damaged checkpoint hid its other copy,** since both have the same label.
 
+## The switch-over
+
+[changed-tests.md](changed-tests.md#tests-that-changed-with-the-stream-log) lists the tests that were ported or deleted.
+
+### The sender's retention
+
+| Option | Why not |
+| --- | --- |
+| A flag byte in the proof | It is unauthenticated, and proofs are told apart by their length. |
+| A later message from `command` that a second copy exists | It needs state at the coordinator, whose disk is the one that may be lost. |
+| Keep the handover's scans | They ran only after a revocation, and their cursors were lost in a restore. |
+| **A proof that signs another domain** | Chosen. It has the 65 bytes of any Ed25519 proof, and the usual proof is unchanged. |
+
+The stored proof is the only state, so a restore or a recovery cannot lose it. The sender offers the whole message again, because a query and its answer cost as much.
+It walks through all retained messages in turn. Probing only the newest would miss a coordinator that has lost its disk and already has that one again. The price is that an SOS can return before its cancellation.
+
+### Ends of an SOS that a thief wrote
+
+The first version accepted every record of a revoked author, and only ignored its proven closures in the state. A review found that it could then forge a cancellation under the sender's name, which the digest log had refused.
+
+- A sender signs its cancellation, which grows from 21 to about 110 bytes and still fits one packet. Without the signature, the only coordinator that knew of an end could not be told from a thief.
+- The log rejects any other end in another member's name from a revoked source. That covers a coordinator that reads the store later.
+- For a peer that was online, the monitor merges the record anew without those ends, and without the revoked author's own closures. It applies to the last 72 hours, or one revocation would reopen a season's alerts.
+
+An SOS of a silent sender that was closed by a since revoked coordinator used to stay closed, and now opens. A false alarm costs less than a hidden casualty.
+
+A coordinator with an empty log and no store closes in a round of at least the SOS's age divided by its expiry, since each lapsed round has lasted that long. A round that a revocation started can still be higher.
+
+A lone newcomer showed an ended SOS as open until it had read that far. Holding back every SOS until the history is read would delay an open one by minutes on a slow uplink. A checkpoint now follows each end, and the newest 4 kB of up to 12 stores are merged in one step before it.
+
+### An SOS and an order
+
+Simulated, with 3 gateways. The figures are the bytes that members send, above those of an idle district.
+
+| Case | Before | After |
+| --- | --- | --- |
+| An SOS, 20 coordinators | 148 kB | 16 kB |
+| An SOS, 40 coordinators | 523 kB | 27 kB |
+| An order, 20 coordinators | 18 kB | unchanged |
+
+Delaying the copies of an SOS until the owner's push has had its time would have been shorter. A wrong clock at the owner would then have silenced the alarm everywhere, so the others save it at once, and only defer its number.
+If its owner has just died, the proof of an SOS comes 1.5 s later than before.
+
+An order's 18 kB are its entry and its outcome to each of 19 peers (10.7 kB), a probe and a claim to each (3.6 kB), and the stores (1.9 kB). The 34 kB above included the idle traffic. Claims now go only to online peers.
+The outcome could omit the signer's key of 96 bytes, which the roster has. That would save 1.8 kB, and was not built.
+
+### Syncs and overload
+
+Groups and merges commit with `synchronous=NORMAL`, and a thread syncs the write-ahead log when a proof, a heartbeat or a poll waits for that. Running the commit itself in a thread would have blocked every other use of the connection.
+After a failed sync, the kernel can report the next one as successful, so only a checkpoint releases anything. A message can be shown up to one sync before it is durable.
+
+With 30 ms for a sync and 200 messages a second, two coordinators proved them in 0.17 s at the median, against 0.35 s before. That is one pair of runs on a loaded machine.
+
+**A slow computer collapsed.** The owner refused envelopes only when 256 waited. If those took longer than the gateways' timeout, every owner got them, and repeated the work.
+With a sleep of 12 ms in each signature, two owners can prove about 135 a second:
+
+| Offered | Groups of 128, and a limit of 256 | Groups of 32, and a limit of 0.3 s |
+| --- | --- | --- |
+| 100 | 77 a second, p99 6.0 s | 101, p99 0.8 s |
+| 280 | 38 | 121 |
+
+Each is one run on real processes, and the first had less CPU. An owner that is starved of CPU is such a computer, which may explain the run of 256 above.
+
+A follower's CPU time for a message of a district's mix, a quarter of it orders, is 1.6 ms in the simulator, and 0.6 ms without orders. Under the profiler it is the same with 10 and with 100 coordinators.
+A third of it is the pairing that verifies each order's proof. Trusting the author's stream instead would save that, but would let one coordinator fake a delivery.
+
+### What failed in the switch-over
+
+- **A request waited for 30 s** for a gateway that was off. Its timeout was seven times the registration, and a first registration includes a probe's timeout of 3 s.
+- **The second owner of an SOS wrote it to one gateway,** because it already had the copy and so saw no new message.
+- **A copy used up the sender's rejection.** A coordinator that could not decrypt it dropped that reply, and the rate limit then withheld the next.
+- **An upgrade numbered the history once for each coordinator,** because all started together. They now take turns.
+- **A refilled author kept a recipient's version** of its own message, with no expiry. The reception entries had hidden that.
+
 ## Remaining work
 
-### Behavior
-
-1. **The sender's retention.** If no gateway can store a message and no peer is online, the status counts it, but the handheld is not told, and the handover is off. The same gap opens if the only gateway with a record is wiped and its lone owner is then revoked, which the handover covers today. It needs a flag in the proof, and a later word that a second copy exists.
-2. **A closure by a revoked coordinator** now reaches its successor from the store, and shows the SOS as closed. The handover delivered it as open, in case a thief had closed it. The record's merge should ignore that author's closure until its sender has confirmed it.
-3. An SOS that ended after the last checkpoint can show as open while a lone coordinator reads the stores.
-4. A setting for the store's size. A different size moves every page, so it needs a migration or a new file.
-5. Commits are in groups, but still on the event loop. A group signs its proofs before its commit, and releases them after it.
-6. Replication waits while the uplink is congested, but up to a socket buffer of it can precede a proof.
-7. An SOS is logged by every coordinator, so its cost still grows with the square of their number.
-8. Gateways that sync a real file under load, the region, and a stock hub have not been measured.
-
-### Deletions
-
-`incident/commits.py`, `handover.py`, `alert_backup.py`, `replica.py` and `transfer.py`; `gateway/alert_cache.py`; `messaging/store/handover.py`; all but the lease messages in `incident/messages.py`; the held and recalled replies of `MemberTransport`; the writing of `ReceptionEntry`; the prefix digests in `IncidentLog`; and each branch on `has_stream_log`.
-The two tables then join the schema. Those seven files have 1,620 lines, and `incident/streams/` has 2,030, so `incident/` will not shrink.
-
-### Tests that fail with the switch on
-
-In `tests/incident` and `tests/messaging`, 909 quick tests pass and 37 fail. Of the slow ones, 391 passed and 12 failed at a6ca6ce6, before the versioned records, and one more failed on the changelog.
-
-| Tests | Why | To do |
-| --- | --- | --- |
-| `test_handover.py`: `sender_that_stays_off`, `late_revocation`, `stays_out_of_a_later_timeline`, `slow_clock_before_a_handover`, `peer_that_never_caught_up`; `test_shared_views.py`: `position_in_a_partition`; `test_sos_ends.py`: `only_witness`; `tests/provisioning/test_outdated_handheld.py`: both `separate_revocations[4]` | Expected failures that now pass | Remove the marks and their known issues. |
-| `test_second_copy.py`: 16 cases | They expect the second copy at a peer, or patch `CommitTracker`. In them, a wait ended without a copy only while there was no uplink. | Delete. `tests/incident/streams/` has their invariant. |
-| `test_alert_backup.py`: `ended_sos_is_not_shown` (2), `missed_the_removals`, `many_alerts_of_one_sender`; `test_sos_ends.py`: `keeps_its_copy_behind_many_newer_ones`, `end_has_a_copy_after_many`, `copy_at_a_gateway_that_was_off` (2) | The next shift now also lists the ended alerts. | Compare the active ones. |
-| `test_alert_backup.py`: `cannot_read_a_copy`; `test_sos_ends.py`: `another_entry_than_an_sos`, `under_an_earlier_command_key`, `ends_do_not_evict`; `test_takeover.py`: `long_submission_is_not_uploaded`; `test_replication.py`: `no_batch_is_sent` | They use deleted objects. | Port `long_submission_is_not_uploaded`, and delete the others. |
-| `test_replication.py`: `entry_that_cannot_be_applied` (5) | They count a reception entry. | Expect 2 entries. |
-| `test_handover.py`: `earlier_search_sounds_no_alarm`, `restarts_of_the_sender`, `costs_few_packets[True]`, `overlap_without_a_fetch[brief]`, `full_disks_only_delay` | They backdate the sender's row, or expect its packets. | Port the first and the last. |
-| `test_handover.py`: `ended_sos_arrives_as_ended` (2) | Items 1 and 2 above | Fix. |
-
-Elsewhere in the quick suite, the uplink of `tests/node/test_backbone_endpoint.py` needs a callable `is_congested`. The other slow tests have not run with the switch on.
+1. `incident/` did not shrink to the 5,020 lines of 0.6.0. Without the features of the search it has about 6,100, of which 800 are the gateways' stores.
+2. A recovery of the database applies a forged end that had been rejected or undone. So does a thief's checkpoint that was read before its revocation.
+3. The store of a district with one coordinator fills up, and every proof then states a single copy. The console shows no warning for that.
+4. Writes to a store do not wait behind proofs, so up to 7 kB of them can precede one.
+5. The outcomes of one push could be verified in one pairing check, at about half the cost.
+6. Gateways that sync a real file under load, and a stock hub, have not been measured.

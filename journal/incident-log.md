@@ -1,5 +1,7 @@
 # The incident log
 
+This entry is about the digest log, which [the stream log](command-log.md) has replaced.
+
 ## Problem
 
 An SOS and positions go to `command` by default, and a gateway copies them only to the coordinators that are online. The next

@@ -84,5 +84,4 @@ A packet holds 112 bytes, so a team notice fragments sooner than it did. A vecto
 - Texts and orders in a conversation are still sorted by order keys from wall clocks. Only records have versions, so the known issues of countermands and of expiry across a reboot remain.
 - The migration gives a team the assignment of its notice with the highest id. If a stale coordinator had just added a member with an old text, the others then read `outdated` until someone states the text.
 - A reopening is a write, so it stays if a coordinator later learns that the acknowledgement had been delivered. A person must acknowledge again.
-- A coordinator with an empty log answers in round 0. If the SOS had reopened before, its closure ends it at the sender, but not at a teammate that has the later round, unless the sender passes it on.
 - Only its author repeats the broadcast of a reopening or of a relayed cancellation.

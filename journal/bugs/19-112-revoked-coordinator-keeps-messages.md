@@ -1,5 +1,7 @@
 # 19.112: a revoked coordinator's messages never reached its peers
 
+The handover below was deleted with the digest log. [The gateways' stores](../command-log.md) now keep these messages.
+
 **Found by** the tester of the last recorded history, a model, on real processes: 26 messages in two runs were proven by one coordinator and missing at the others.
 
 **How it showed.** A coordinator proved a message for `command` while it was alone or partitioned, and was revoked before a peer had fetched that entry. The sender showed `delivered`, and only the revoked device had the message.
