@@ -7,6 +7,7 @@ from support.simulation import call_node, create_chain
 
 from ridgemesh.incident.sos import SosService
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, MessageStatus
+from ridgemesh.node.updates.key_schedule import KEY_SWITCH_AGE_S
 from ridgemesh.node.updates.messages import UpdateType
 from ridgemesh.testbed.sim.authority import create_issuer
 
@@ -117,6 +118,24 @@ def test_forged_answers_on_the_radio_do_not_keep_a_revocation_from_a_gateway(mes
     district.revoke_members("handheld2")
 
     district.simulation.wait_until(lambda: gateway.host.membership.key_epoch == 1, 5)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(
+    "options",
+    [
+        {"radio": {"duty_cycle_percent": 1}},
+        {"radio": {"frequency_count": 8}, "given_plan": True, "warmup_s": 300},
+    ],
+    ids=["duty cycle", "cells"],
+)
+def test_certified_handheld_gets_the_key_before_the_district_sends_with_it(options):
+    district = CertifiedDistrict(["handheld0"], **options)
+    district.start_member("handheld0")
+    district.simulation.advance_time(900)
+    district.revoke_members("handheld2")
+
+    district.simulation.wait_until(lambda: list_outdated_names(district) == ["handheld2"], KEY_SWITCH_AGE_S)
 
 
 def test_relay_fetches_every_page_of_a_long_statement():
