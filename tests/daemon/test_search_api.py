@@ -39,7 +39,7 @@ def test_large_file_is_imported_assigned_and_exported(base, tmp_path):
         Path(__file__).with_name("shape_files").joinpath("earth.kml").read_bytes()
         + b" " * 3 * REQUEST_BODY_BYTES_MAX
     )
-    assert "1 were left out" in run_command(base, "segment", "import", path)
+    assert "Tracks left out: 1" in run_command(base, "segment", "import", path)
     assert "not in the roster" in invoke_command(base, "segment", "set", "aa 101", "--team", "Team 2").output
     assert "team Team 1, 1 pending" in run_command(
         base, "segment", "set", "aa 101", "--team", "team-1", "--width", 30

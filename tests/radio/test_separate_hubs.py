@@ -226,3 +226,16 @@ def test_silent_handheld_of_the_post_is_reached_from_the_other_hub():
     simulation = start_post_beside_two_gateways(links)
     simulation.advance_time(6 * 3600)  # Its lease at gateway0 ends.
     assert_delivered(simulation, *reversed(simulation.handhelds), 600)
+
+
+def test_status_of_a_handheld_says_that_its_gateway_reaches_no_coordinator():
+    links = create_chain("gateway0", "handheld0") + create_chain("gateway1", "handheld1")
+    simulation = create_simulation(links=links, backbone={"announces_per_s": 0.1})
+    simulation.add_hub()
+    simulation.runner.backbone.start_outage("gateway0")  # It alone fails over to the added hub.
+    simulation.advance_time(600)
+    statuses = [handheld.get_node_status()["radio"] for handheld in simulation.handhelds]
+    assert [(status["has_uplink"], status["lacks_command"]) for status in statuses] == [
+        (True, True),
+        (True, False),
+    ]

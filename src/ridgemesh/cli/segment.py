@@ -53,7 +53,7 @@ def import_shapes(path: Path, directory: Path, should_replace: bool, as_json: bo
     )
     print_records(result["shapes"], _format_shape, as_json)
     if track_count := result["skipped_track_count"]:
-        click.echo(f"Warning: recorded tracks are no segments, so {track_count} were left out.", err=True)
+        click.echo(f"Warning: a recorded track is not a segment. Tracks left out: {track_count}", err=True)
 
 
 @command.command("list")
