@@ -14,7 +14,7 @@ These were reasoned, and only the chosen option was built.
 | The proof | Ed25519 with the whole id, 103 bytes | BLS would have 73, but each holder would need the proof key and 2.6 ms. Messages carry only 8 bytes of the id in return, and not the 16 of `formats.md`. |
 | Who makes copies? | Only the source | A copy budget in the header is a field that a modified carrier can raise. Flooding an SOS to all 30 hearers would bring 30 uploads. |
 | A handheld's store | The gateway's file format | A table in SQLite would need a second implementation, a migration, and salvage, for data that its senders can replace. |
-| When is a text left with a gateway? | After one timeout, or three under overload | At once would double the cost of every text between handhelds. A sender that is switched off within three minutes therefore leaves nothing. |
+| When is a text left with a gateway? | After one timeout, or five under overload | At once would double the cost of every text between handhelds. A sender that is switched off within three minutes therefore leaves nothing. |
 | The default expiry | Two days; one hour for a call-out | A call-out that sounds an alarm two days late is wrong. |
 
 ## What failed
@@ -26,6 +26,7 @@ These were reasoned, and only the chosen option was built.
 | A recipient sent its proof to its best upstream. | A modified upstream swallowed every proof of an order that had come through an honest one. | The proof returns as the message came. | Proven |
 | The quota was for each source. | Found by reading: altered envelopes under a victim's address would fill its quota at the gateway. | It is for each depositor and source. | |
 | Retries came after 6 to 9 s and a backoff of 1.5 s. | One collided four times in a row with a hidden relay's retries, which have a period of 9 s. | A backoff from 4 s | |
+| Only "carried" and "full" ended the copies to a neighbor. | An unproven SOS went to its upstream once a second, because that answered "forwarded". | Any receipt does. | 12 times in 15 minutes at most |
 | Custody drew random numbers at each boot. | Three unrelated tests changed their outcome. | It draws none until a handheld has been isolated for a minute. | |
 
 ## Cells

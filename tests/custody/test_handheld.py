@@ -15,12 +15,11 @@ from support.canyon import (
 from support.membership import revoke_node
 from support.simulation import call_node, create_chain
 
+from ridgemesh.core.radio_packet import PacketKind
 from ridgemesh.custody.own_bundles import COPY_COUNTS
 from ridgemesh.custody.ports import MessageClass
 from ridgemesh.custody.store import MEMBER_QUOTA
 from ridgemesh.custody.wire import CustodyStatus, Receipt
-
-pytestmark = pytest.mark.usefixtures("enable_custody")
 
 
 @pytest.mark.parametrize("chain_length", [1, 2])
@@ -226,3 +225,17 @@ def test_revoked_forwarder_is_replaced():
     simulation.wait_until(simulation.coordinators[0].list_inbox_contents, 300)
     wait_for_delivery(simulation, hidden, submit_message(simulation, hidden, "sos"), 300)
     assert hidden.get_node_status()["custody"]["through"] == honest.name
+
+
+def test_unproven_sos_is_handed_over_at_growing_intervals():
+    simulation = create_canyon()
+    hidden, start_s = simulation.handhelds[-1], simulation.scheduler.now_s
+    simulation.crash_node(simulation.coordinators[0])
+    submit_message(simulation, hidden, "sos")
+    simulation.advance_time(900)
+    kinds = [
+        packets[0].kind
+        for at_s, name, _, packets in list_peer_frames(simulation)
+        if at_s >= start_s and name == hidden.name
+    ]
+    assert 3 <= kinds.count(PacketKind.BUNDLE) <= 12

@@ -3,6 +3,7 @@
 from itertools import combinations
 
 import pytest
+from support.canyon import create_node_without_custody
 from support.simulation import create_simulation
 from support.traffic import assert_delivered, list_transmissions, reboot_nodes
 
@@ -10,9 +11,12 @@ from ridgemesh.radio.wire.frame import parse_frame
 
 
 def create_isolated_team(seed, handheld_count):
+    """Bundles need no mesh time, and would deliver these tests' messages without one."""
     names = [f"handheld{index}" for index in range(handheld_count)]
     links = [[a, b, 20, 0] for a, b in combinations(names, 2)]
-    return create_simulation(seed, links=links, backbone={"announces_per_s": 0.1})
+    return create_simulation(
+        seed, links=links, backbone={"announces_per_s": 0.1}, node_factory=create_node_without_custody
+    )
 
 
 @pytest.mark.parametrize("seed", range(1, 5))

@@ -1,10 +1,12 @@
 """A small district with a canyon: handhelds that hear only each other."""
 
+from dataclasses import replace
 from itertools import combinations
 
 from support.simulation import create_chain, create_simulation
 
 from ridgemesh.core.radio_packet import CUSTODY_KINDS, NEARBY_ADDRESS
+from ridgemesh.node.factory import create_node
 from ridgemesh.radio.fragments import get_whole_kind
 from ridgemesh.radio.wire.frame import extract_packets
 
@@ -15,6 +17,10 @@ def create_canyon(chain_length=1, seed=1, *, extra_links=(), frequency_count=1, 
     links = [*create_chain("gateway0", "relay0", *names), *extra_links]
     options = {"startup_s": 240, "backbone": {"announces_per_s": 0}} | options
     return create_simulation(seed, links=links, radio={"frequency_count": frequency_count}, **options)
+
+
+def create_node_without_custody(context, now_s):
+    return create_node(replace(context, custody_flash=None), now_s)
 
 
 def create_clique(*names):

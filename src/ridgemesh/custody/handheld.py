@@ -71,7 +71,8 @@ class HandheldCustody:
         self._parameters = parameters
         self._links = NeighborLinks(address, radio, parameters, random)
         self._discovery = Discovery(address, radio, self._links, parameters, random, now_s)
-        self._own = OwnBundles(address, endpoint, self.store, self._discovery)
+        # Under a low duty cycle, timeouts are usual, and a gateway has no airtime for retries of its own.
+        self._own = OwnBundles(address, endpoint, self.store, self._discovery, parameters.allows_overtaking)
         self._uploads: dict[bytes, tuple[Packet, float]] = {}  # By key, each with its timeout.
         self._handover_times_s: OrderedDict[bytes, float] = OrderedDict()  # By key.
         self._copy_allowed_s = self._state_due_s = -math.inf
@@ -270,9 +271,9 @@ class HandheldCustody:
         if (entry := store.find_entry(receipt.key)) is None:
             return
         is_own, is_carried = not entry.depositor, status is CustodyStatus.CARRIED
-        if is_own and status in (CustodyStatus.CARRIED, CustodyStatus.FULL):
+        if is_own:
             record = self._own.get_record(entry, now_s)
-            entry.copy_count -= not is_carried and holder in record.unconfirmed_carriers
+            entry.copy_count -= status is CustodyStatus.FULL and holder in record.unconfirmed_carriers
             record.unconfirmed_carriers.discard(holder)
             record.carriers.add(holder)
         if status is not CustodyStatus.FULL:

@@ -41,8 +41,15 @@ class OwnBundle:
 
 class OwnBundles:
     def __init__(
-        self, address: int, endpoint: EndpointPort, store: BundleStore, discovery: Discovery
+        self,
+        address: int,
+        endpoint: EndpointPort,
+        store: BundleStore,
+        discovery: Discovery,
+        may_deposit: bool,
     ) -> None:
+        """Without `may_deposit`, a timeout alone leaves no text with a gateway."""
+        self._may_deposit = may_deposit
         self.scan_due_s = -math.inf
         self._address = address
         self._endpoint = endpoint
@@ -107,7 +114,7 @@ class OwnBundles:
         is_hinted = now_s < self._hints_s.get(message.destination, -math.inf) + REACH_LIFETIME_S
         is_personal = message.message_class <= MessageClass.ROUTINE and message.is_for_handheld
         is_dependent = self._discovery.find_next_hop(message.destination, now_s) is not None
-        return is_hinted or is_dependent or (is_personal and message.has_timed_out)
+        return is_hinted or is_dependent or (is_personal and message.has_timed_out and self._may_deposit)
 
     def _add_bundle(self, message: PendingMessage, now_s: float) -> Entry | None:
         bundle = self._endpoint.create_bundle(message.id_prefix, now_s)

@@ -1,5 +1,7 @@
 """Construction of a node by role. Each process imports only the layers that its role uses."""
 
+from dataclasses import replace
+
 from ridgemesh.crypto.certified_roster import CertifiedRoster
 from ridgemesh.crypto.roster import Role
 from ridgemesh.node.base import Node
@@ -12,6 +14,10 @@ def create_node(context: NodeContext, now_s: float) -> Node:
         from ridgemesh.node.certificates.factory import create_certified_node
 
         return create_certified_node(context, now_s)
+    # Custody is off under a duty cycle below 10%: with it, a district at 1% broke P5, for a reason that is
+    # not known yet (journal/dead-zones.md). It would forward an SOS there too, so remove this once it is.
+    if not context.radio_parameters.allows_overtaking:
+        context = replace(context, custody_flash=None)
     match context.role:
         case Role.RELAY:
             from ridgemesh.node.relay import RelayNode

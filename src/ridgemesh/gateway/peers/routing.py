@@ -108,8 +108,12 @@ class DeliveryRouter:
         return Verdict.ADMITTED
 
     def send_custody_packet(self, packet: Packet, now_s: float) -> None:
-        if not self._transmit_if_attached(packet, now_s):
+        """A long radio queue drops `packet`, as it defers a coordinator's. Custody repeats it."""
+        entry = self._attachments.get_entry(packet.destination)
+        if not (entry and entry.is_attached):
             self.dispatcher.send_packet(packet, now_s)
+        elif not self._backlog.must_defer(packet, True):
+            self._transmit_packet(packet, entry, now_s)
 
     def announce_custody_packet(self, packet: Packet, roles: Collection[Role], now_s: float) -> None:
         channel = self._channel

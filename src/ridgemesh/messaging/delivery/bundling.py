@@ -18,7 +18,7 @@ from ridgemesh.messaging.delivery.outbox import Outbox
 from ridgemesh.messaging.model import OutboxMessage, is_position_report
 
 # Under overload, a timeout is weak evidence that the recipient is off, and a bundle costs about two retries.
-_OVERLOAD_MEMORY_S, _OVERLOAD_TIMEOUT_COUNT = 300.0, 3
+_OVERLOAD_MEMORY_S, _OVERLOAD_TIMEOUT_COUNT = 300.0, 5
 _LIFETIME_MARGIN_S = 180.0  # Each holder rounds the lifetime down to whole minutes.
 _PROOF_LIFETIME_MIN_S = 6 * 3600.0  # A late proof is still recorded.
 
