@@ -9,6 +9,7 @@ from support.radio_mesh import RadioMesh
 from support.surveys import create_survey, plan_survey
 
 from ridgemesh.core.ports import RadioParameters
+from ridgemesh.radio.planning.density import select_nearby_links
 
 PARENTS, FREQUENCIES = {"r1": "g0", "r2": "g0"}, {"g0": 1, "r1": 2, "r2": 2}
 
@@ -49,3 +50,11 @@ def test_dense_district_keeps_aligned_leaves_off_its_gateways_frequencies(link_c
 def test_sparse_district_aligns_no_cell():
     survey = create_survey([1], [(1, relay, 15) for relay in range(2, 9)], [(4, {2: 12})])
     assert not any(share.is_aligned for share in plan_survey(survey, frequency_count=3).shares.values())
+
+
+def test_only_strong_links_of_a_dense_district_imply_common_handhelds():
+    links = [(a, b, 20 if (a, b) == (1, 2) else 8) for a, b in combinations(range(1, 23), 2)]
+    nearby = select_nearby_links(create_survey([1], links).relay_levels_db)
+    assert {relay: levels_db for relay, levels_db in nearby.items() if levels_db} == {1: {2: 20}, 2: {1: 20}}
+    sparse = create_survey([1], links[:5]).relay_levels_db
+    assert select_nearby_links(sparse) == sparse

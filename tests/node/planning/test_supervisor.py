@@ -389,3 +389,14 @@ def test_displaced_relay_returns_only_if_a_restart_explains_its_move(has_restart
     district.advance_time(60)
     assert district.shares[child].version != share.version
     assert district.shares[child].parent == (parent if has_restarted else gateway)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(("load_per_hour", "has_started"), [(50, False), (100, True)])
+def test_dense_district_starts_cells_at_a_load_that_its_one_channel_can_deliver(load_per_hour, has_started):
+    names = [*(f"gateway{index}" for index in range(5)), *(f"relay{index}" for index in range(16))]
+    links = [link for pair in combinations(names, 2) for link in create_chain(*pair, margin_db=8)]
+    district = ReportingDistrict(links, load_per_hour)
+    district.advance_time(400)
+    assert district.has_started == has_started
+    assert any(share.is_aligned for share in district.shares.values())

@@ -4,6 +4,8 @@ from ridgemesh.node.planning.table import SurveyTable
 
 # Of one tree, and the mean of all. Below these, contention keeps up.
 START_LOAD_PER_HOUR, START_MEAN_LOAD_PER_HOUR = 700, 200
+# Of all trees together, if they share one channel. Overloaded, such a district delivers little more.
+DENSE_START_LOAD_PER_HOUR = 400
 IDLE_TIMEOUT_S = 900.0  # Below `_IDLE_LOAD_SHARE` of those loads. The plan is then withdrawn.
 
 _IDLE_LOAD_SHARE = 0.7
@@ -20,6 +22,7 @@ class DemandMonitor:
     def observe_loads(self, table: SurveyTable, has_cells: bool, now_s: float) -> None:
         loads = table.list_loads_per_hour(now_s)
         total_limit = max(START_MEAN_LOAD_PER_HOUR * len(loads), START_LOAD_PER_HOUR)
+        total_limit = DENSE_START_LOAD_PER_HOUR if table.is_dense else total_limit
         surge_limit = max(_SURGE_COUNT_PER_GATEWAY * len(loads), _SURGE_COUNT_MIN)
         load_share = max(max(loads) / START_LOAD_PER_HOUR, sum(loads) / total_limit)
         is_overloaded = load_share >= 1 or table.get_surge_count(now_s) >= surge_limit

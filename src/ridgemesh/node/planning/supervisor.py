@@ -294,6 +294,7 @@ def _select_revisions(
         return (
             (share.parent, share.parent_frequency, share.frequency, share.is_withdrawal)
             == (revision.parent, revision.parent_frequency, revision.frequency, revision.is_withdrawal)
+            and share.is_aligned == revision.is_aligned
             and (has_cells or revision.utilization <= share.utilization + _UTILIZATION_CHANGE_MAX)
             and abs(revision.path_cost - share.path_cost) <= _PATH_COST_CHANGE_MAX
             and (has_cells or share.version == shares[share.root].version)

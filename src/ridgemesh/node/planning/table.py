@@ -18,6 +18,7 @@ from ridgemesh.node.planning.messages import (
 )
 from ridgemesh.node.planning.reporter import TREE_REPORT_INTERVAL_S
 from ridgemesh.radio.access.cells.plan import RelayPlan
+from ridgemesh.radio.planning import density
 from ridgemesh.radio.planning.planner import Arrangement
 from ridgemesh.radio.planning.survey import (
     CellMeasurements,
@@ -124,6 +125,10 @@ class SurveyTable:
             tree.mesh_time_s + now_s - at_s for tree, at_s in trees if tree.timebase_id == timebase_id
         )
 
+    @property
+    def is_dense(self) -> bool:
+        return density.is_dense({relay: report.levels_db for relay, report in self.links.items()})
+
     def list_loads_per_hour(self, now_s: float) -> list[int]:
         return [tree.load_per_hour for tree, _ in self._list_trees(now_s)]
 
@@ -183,7 +188,7 @@ class SurveyTable:
         return Survey(
             roots=frozenset(relay for relay, gateway in gateways.items() if relay == gateway),
             relay_levels_db=levels_db,
-            handheld_levels_db=estimate_handheld_levels(levels_db, sizes),
+            handheld_levels_db=estimate_handheld_levels(density.select_nearby_links(levels_db), sizes),
             measurements=measurements if self.has_cells(now_s) else None,
             failed_links=frozenset(
                 frozenset(ends) for ends in self._abandoned_s if self._is_link_suspect(*ends, now_s)

@@ -9,14 +9,29 @@ from dataclasses import replace
 from statistics import median
 
 from ridgemesh.radio.planning.costs import PlannerSettings
-from ridgemesh.radio.planning.survey import Survey
+from ridgemesh.radio.planning.survey import Levels, Survey
 from ridgemesh.radio.planning.trees import Forest
 
 _DENSE_LINK_COUNT = 20  # A report has at most 24 links. The median relay of a generated district has about 5.
+_NEARBY_EXCESS_DB = 2.0
 
 
-def is_dense(survey: Survey) -> bool:
-    return median(map(len, survey.relay_levels_db.values() or [{}])) >= _DENSE_LINK_COUNT
+def is_dense(relay_levels_db: Levels) -> bool:
+    return median(map(len, relay_levels_db.values() or [{}])) >= _DENSE_LINK_COUNT
+
+
+def select_nearby_links(relay_levels_db: Levels) -> Levels:
+    """Return the links between relays that may hear each other's handhelds.
+
+    In a dense district, a link of the usual level shows no more than that both relays are in it.
+    """
+    if not is_dense(relay_levels_db):
+        return relay_levels_db
+    nearby = {}
+    for relay, levels_db in relay_levels_db.items():
+        limit_db = median(levels_db.values() or [0]) + _NEARBY_EXCESS_DB
+        nearby[relay] = {peer: level_db for peer, level_db in levels_db.items() if level_db > limit_db}
+    return nearby
 
 
 def create_dense_settings(settings: PlannerSettings) -> PlannerSettings:

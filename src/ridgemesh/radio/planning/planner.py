@@ -61,7 +61,7 @@ def compute_plan(
 ) -> Steps[CellPlan]:
     """With `previous`, change a parent or a frequency only for a gain that outweighs the disruption."""
     check_frequency_count(frequency_count)
-    is_dense = density.is_dense(survey)
+    is_dense = density.is_dense(survey.relay_levels_db)
     settings, forests = density.create_dense_settings(settings) if is_dense else settings, []
     for temperature in _TEMPERATURES:
         forests.append(Forest(survey, load_per_hour, settings))
