@@ -30,6 +30,7 @@ The briefing is for everyone, so it is broadcast, in parts of at most 140 bytes.
 ## Coverage
 
 The swept share counts sample points of a segment that lie within half the sweep width of a track. The union of buffered lines would be exact, but a day of 600 tracks has 1.7 million fixes.
+The points are arrays of coordinates: as geometries in a spatial index, 150 segments brought a node to 296 MiB.
 Steps across a gap or faster than 3 m/s do not count, so a drive or a lost fix sweeps nothing. No probability of detection is derived: it needs a measured sweep width for the terrain, which the program does not have.
 
 ## Import

@@ -1,1 +1,52 @@
 # Track reports
+
+A position every ten minutes did not show where a team had searched, and expired after an hour out of range. A proof for each position cost about as much airtime as the position.
+The targets were a fix every 30 s within 5 m, none lost, and positions under five minutes old beside 1,500 texts an hour that stay 99% on time: 90% of them on one frequency, and 99% on eight.
+
+## The cumulative proof
+
+| Option | Result |
+| --- | --- |
+| A signature over a hash of report ids, and a bitmap of the missing ones | Rejected. Any coordinator may receive any report, so none knows which are missing until the log has converged. It also needs a second kind of proof in the outbox, the gateways and the checker. |
+| Unproven interim reports, and every 30 minutes an ordinary message with all of that period's fixes | Chosen. Each fix crosses the radio twice, at about 0.8 bytes each time. Retries, custody, replication and archiving are those of any position. |
+
+A lost interim report therefore leaves a gap for up to 30 minutes.
+
+## The code
+
+A study used an arithmetic code on a grid around the newest fix. This one uses Exp-Golomb words on a global grid: Python decodes them with one regular expression, and both copies of a fix are the same point.
+On the benchmark's synthetic walks, 5, 9, 19 and 59 earlier fixes take 5.0, 8.1, 16.3 and 49.1 bytes. No recorded walk was encoded.
+
+The handheld's log is in the table of records, so it needed no migration.
+
+## The interval
+
+Simulated with `benchmarks/tracks.py --duration 1200`: 600 handhelds, 1,500 texts an hour, tuning seed 1101. Each row is one run of 506 texts, so a difference of half a point is noise. The radio changed between some rows.
+
+| Frequencies | Reports | Texts on time | Positions under 300 s |
+| --- | --- | --- | --- |
+| 1 | None | 100% | |
+| 1 | Every 600 s | 99.0% | 48% |
+| 1 | Every 270 s, in two runs | 91.7%, 94.5% | 88%, 88% |
+| 1 | The same in the bulk class | 95.1% | 77% |
+| 1 | Every 270 s, slowed from a lower congestion level | 96.3% | 83% |
+| 1 | Every 180 s, and 600 s from a busy share of 0.19 | 98.2% | 54% |
+| 8 | Every 180 s, slowed as on one frequency | 99.4% | 81% |
+| 8 | Slowed only above level 3 in a cell | 100% | 98.2% |
+| 8 | Not slowed in a cell | 99.8% | 99.96% |
+
+No setting met both targets on one frequency, and the texts were given precedence. The default is 180 s, and 600 s from a busy share of 0.14. In a cell, only a level above 4 slows it.
+The bulk class was rejected: it cost 11 points of fresh positions, and still left texts late.
+
+The study's model reached 94% on one frequency, with implicit proof ids, held proofs, lower transmit power, and teammates that report together in a phase that the gateways assign. The phases were not built, and are the next step.
+
+## The map
+
+An open map fetched every position, member and team after each message. With 6,000 members and 11 messages a second, that took 41% of a core.
+It now fetches positions and track chunks after a cursor, and waits 30 times as long as a refresh took before the next routine one. An SOS or a user's action still refreshes at once. It takes under 2%.
+
+The node indexes tracks at the first request, and not at its start, so that a coordinator without a console pays nothing. The first map after a start therefore needs about 15 s to draw a day of 600 tracks.
+
+## What went wrong
+
+Merging reports first sorted all positions by time. That reordered single positions after a step of the sender's clock, which a slow test found. They keep their written order again.
