@@ -26,6 +26,7 @@ _MISS_COUNT_MAX, _SILENT_COUNT_MAX = 5, 3  # Of visits without a poll, and witho
 _STRONG_MARGIN_DB = 6.0
 _REJOIN_MISS_COUNT = 2  # A parent that then opens a window instead has probably lost the appointment.
 _QUOTA_GAIN, _QUOTA_BYTES_MIN = 1.1, 100  # Times the bytes that the last visit took.
+_QUOTA_VISIT_COUNT = 2
 _STAY_EXCHANGE_COUNT = 3
 _UPDATE_BYTES = 60  # The time of a request for an update, with its preamble.
 _JOIN_TIMEOUT_S = 30.0
@@ -46,7 +47,8 @@ class Visitor:
         self.parent = self.miss_count = self.frequency = self._sent_bytes = 0
         self._silent_count = 0  # The visits that have started since the parent's last frame.
         self._sequence = self._history = 0  # Of the polls, as in `ResponseHeader`.
-        self._has_sent_beacon = self._has_sent_update = False
+        self._has_sent_beacon = self._has_sent_update = self._has_backlog = False
+        self._backlog_count = 0  # Of the visits in a row that have left packets behind.
         self._update_id = 0  # As for `UpdateOutbox.take_frame`.
         self._poll: PollHeader | None = None  # One that awaits its response.
 
@@ -170,6 +172,9 @@ class Visitor:
         station.load.record_visit(duration_s, self._payload_s, station.period_s, now_s)
         if self._polled_s > self._started_s:
             self.duration_s += MEAN_GAIN * (min(duration_s, station.period_s) - self.duration_s)
+            self._backlog_count = min(self._backlog_count + 1, _QUOTA_VISIT_COUNT) * self._has_backlog
+            quota_bytes = max(_QUOTA_GAIN * self._sent_bytes, _QUOTA_BYTES_MIN)
+            station.quota_bytes = quota_bytes if self._backlog_count == _QUOTA_VISIT_COUNT else math.inf
         self.miss_count += _MISS_COUNT_MAX if self._is_joining else self._polled_s < self._started_s
         self.is_visiting = self._is_joining = False
         self._join_s = math.inf
@@ -219,7 +224,7 @@ class Visitor:
         timing = station.timing
         self._sent_bytes += measure_bytes(selected)
         self._payload_s += timing.get_airtime_s(measure_bytes(selected)) - timing.get_airtime_s(0)
-        station.quota_bytes = max(_QUOTA_GAIN * self._sent_bytes, _QUOTA_BYTES_MIN) if omitted else math.inf
+        self._has_backlog = bool(omitted)
         self._end_s = self.due_s + compute_deadline_s(station.period_s, has_met=True)
         if not (poll.may_continue and (poll.has_backlog or backlog_bytes)):
             # For a confirmation, or after an emergency, it stays until the parent would have polled again.
