@@ -285,7 +285,7 @@ def test_tree_of_a_failed_gateway_moves_and_keeps_its_frequencies():
 
 @pytest.mark.parametrize("has_busy_senders", [False, True])
 def test_crowd_moves_a_relay_to_the_other_tree(has_busy_senders):
-    district = create_planned_district(load_per_hour=750)
+    district = create_planned_district()
     relay = district.addresses["relay1"]
     assert district.shares[relay].root == district.addresses["gateway0"]
     if has_busy_senders:
@@ -298,8 +298,7 @@ def test_crowd_moves_a_relay_to_the_other_tree(has_busy_senders):
 
 
 def test_measured_utilization_moves_a_relay_that_the_counts_would_leave():
-    links = [*LINKS[:2], *create_chain("gateway1", "relay1", margin_db=5)]
-    district = create_planned_district(links=links, load_per_hour=800)
+    district = create_planned_district(links=[*LINKS[:2], *create_chain("gateway1", "relay1", margin_db=4)])
     gateway, relay = district.addresses["gateway0"], district.addresses["relay1"]
     district.advance_time(700)
     assert district.shares[relay].root == gateway

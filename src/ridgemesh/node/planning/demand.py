@@ -17,14 +17,16 @@ _SURGE_COUNT_MIN, _SURGE_COUNT_PER_GATEWAY = 12, 1.25
 class DemandMonitor:
     def __init__(self, now_s: float) -> None:
         self.is_needed = False
+        self.load_per_hour = 0
         self.idle_s = self._busy_s = now_s  # When cells were last unnecessary, and the load last high.
 
     def observe_loads(self, table: SurveyTable, has_cells: bool, now_s: float) -> None:
         loads = table.list_loads_per_hour(now_s)
+        self.load_per_hour = sum(loads)
         total_limit = max(START_MEAN_LOAD_PER_HOUR * len(loads), START_LOAD_PER_HOUR)
         total_limit = DENSE_START_LOAD_PER_HOUR if table.is_dense else total_limit
         surge_limit = max(_SURGE_COUNT_PER_GATEWAY * len(loads), _SURGE_COUNT_MIN)
-        load_share = max(max(loads) / START_LOAD_PER_HOUR, sum(loads) / total_limit)
+        load_share = max(max(loads) / START_LOAD_PER_HOUR, self.load_per_hour / total_limit)
         is_overloaded = load_share >= 1 or table.get_surge_count(now_s) >= surge_limit
         if is_overloaded or load_share >= _IDLE_LOAD_SHARE:
             self._busy_s = now_s

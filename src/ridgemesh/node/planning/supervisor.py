@@ -202,10 +202,7 @@ class PlanSupervisor:
         frequency_count = min([FREQUENCY_COUNT_MAX, *counts])
         plan = yield from compute_plan(
             survey,
-            max(
-                self._table.estimate_load_per_hour(now_s),
-                _DESIGN_RATE_PER_HOUR * len(survey.handheld_levels_db),
-            ),
+            max(self._demand.load_per_hour, _DESIGN_RATE_PER_HOUR * len(survey.handheld_levels_db)),
             frequency_count,
             create_planner_settings(parse_timing(self._table.get_timing(now_s)), frequency_count),
             self._random,

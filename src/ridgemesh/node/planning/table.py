@@ -33,7 +33,6 @@ _RECOVERY_S = 600.0  # After a relay's return, its links may still be out of use
 _SUSPICION_S = 1800.0
 _SURGE_MEMORY_S = 15.0
 _TRAFFIC_MEMORY_S = 900.0
-_COUNTED_SHARE = 0.9  # Gateways count neither outsiders' messages nor those that turn at a relay.
 
 
 class _Sighting(NamedTuple):
@@ -132,9 +131,6 @@ class SurveyTable:
     def list_loads_per_hour(self, now_s: float) -> list[int]:
         return [tree.load_per_hour for tree, _ in self._list_trees(now_s)]
 
-    def estimate_load_per_hour(self, now_s: float) -> float:
-        return sum(self.list_loads_per_hour(now_s)) / _COUNTED_SHARE
-
     def get_surge_count(self, now_s: float) -> float:
         """Return the messages that contention has delivered lately, weighted by their age."""
         return self._surge_count * math.exp((self._updated_s - now_s) / _SURGE_MEMORY_S)
@@ -183,7 +179,7 @@ class SurveyTable:
         sizes = self.estimate_cell_sizes(gateways)
         utilizations = {relay: u for relay in gateways if (u := self.links[relay].utilization) is not None}
         measurements = CellMeasurements(
-            self.estimate_load_per_hour(now_s), number_handhelds(sizes), utilizations
+            sum(self.list_loads_per_hour(now_s)), number_handhelds(sizes), utilizations
         )
         return Survey(
             roots=frozenset(relay for relay, gateway in gateways.items() if relay == gateway),

@@ -24,10 +24,6 @@ class PlannerSettings:
 
     price_gain: float = 1.92
     price_power: float = 4.41
-    # For each handheld at or below a relay, times the square of its excess over `overload_utilization`.
-    # A tree near its limit drains no backlog, and 1% of late messages is worth a cost of about 0.4.
-    overload_cost: float = 250.0
-    overload_utilization: float = 0.8
     hop_cost: float = 0.16
     depth_gain: float = 0.5  # Each further link of a path weighs this much more.
     weak_link_cost: float = 4.04
@@ -64,7 +60,7 @@ class PlannerSettings:
 
     def compute_link_cost(self, level_db: float) -> float:
         weak_cost = self.weak_link_cost * math.exp(-level_db / self.weak_link_scale_db)
-        return self.hop_cost + weak_cost + 100 * math.exp(-level_db / 1.1)
+        return self.hop_cost + weak_cost + 10 * math.exp(-level_db)
 
     def compute_access_cost(self, level_db: float) -> float:
         return self.weak_handheld_cost * math.exp(-level_db / self.weak_handheld_scale_db)

@@ -17,9 +17,6 @@ from ridgemesh.radio.planning.survey import Survey
 from ridgemesh.radio.planning.trees import Forest, PlannedRelay
 
 _SAME_TREE_BACKUP_COST = 1.0
-# The first run only descends. Relieving a saturated tree can take several moves that each make it worse.
-_TEMPERATURES = 0.5, 15.0, 60.0
-_RESTART_COST = 5.0  # The handhelds' selection of cells leaves this much noise in the cost of equal trees.
 
 
 class Arrangement(NamedTuple):
@@ -62,13 +59,10 @@ def compute_plan(
     """With `previous`, change a parent or a frequency only for a gain that outweighs the disruption."""
     check_frequency_count(frequency_count)
     is_dense = density.is_dense(survey.relay_levels_db)
-    settings, forests = density.create_dense_settings(settings) if is_dense else settings, []
-    for temperature in _TEMPERATURES:
-        forests.append(Forest(survey, load_per_hour, settings))
-        if previous:
-            forests[-1].restore_parents(previous.parents)
-        yield from forests[-1].optimize(temperature, random)
-    forest = min(forests, key=lambda other: other.cost + _RESTART_COST * (other is not forests[0]))
+    forest = Forest(survey, load_per_hour, density.create_dense_settings(settings) if is_dense else settings)
+    if previous:
+        forest.restore_parents(previous.parents)
+    yield from forest.optimize(random)
     leaves = density.list_leaves(forest) if is_dense else set()
     conflicts = yield from compute_conflicts(
         density.add_unreported_links(survey) if is_dense else survey, forest, leaves

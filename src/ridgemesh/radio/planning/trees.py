@@ -17,6 +17,7 @@ _ROUND_COUNT = 9
 _RESTORE_PASS_COUNT = 3  # A move can be impossible until another has been made.
 _STEPS_PER_RELAY = 40  # In each round.
 _MOVES_PER_YIELD = 500
+_INITIAL_TEMPERATURE, _REVISION_TEMPERATURE = 10.0, 0.5
 _SELECTION_HYSTERESIS = 0.1
 # Of the difference between a relay's measured and predicted utilization. Reports are up to 10 minutes old.
 _CORRECTION_GAIN, _CORRECTION_MAX = 0.7, 0.15
@@ -136,8 +137,6 @@ class Forest:
                 end.work_share += link_share
                 end.overhead_s += overhead_s
         utilization = relay.utilization = relay.work_share + relay.overhead_s / settings.period_max_s
-        if (excess := utilization - settings.overload_utilization) > 0:
-            cost += settings.overload_cost * relay.subtree_handheld_count * excess * excess
         return (
             cost + settings.compute_price(utilization) * utilization / (settings.price_power + 1) / rate_per_s
         )
@@ -194,8 +193,9 @@ class Forest:
                 if self.compute_cell_price(other) + costs[other] >= cost
             }
 
-    def optimize(self, initial_temperature: float, random: Random) -> Steps[None]:
+    def optimize(self, random: Random) -> Steps[None]:
         """Alternate simulated annealing of the parents with the handhelds' selection of cells."""
+        is_revision = any(relay.previous_parent for relay in self.relays.values())
         moves = [
             (relay, self.relays[peer])
             for relay in self.relays.values()
@@ -204,7 +204,9 @@ class Forest:
             if peer in self.relays
         ]
         step_count = _STEPS_PER_RELAY * (len(self.relays) - len(self.roots))
-        for temperature in list_temperatures(initial_temperature, _ROUND_COUNT):
+        for temperature in list_temperatures(
+            _REVISION_TEMPERATURE if is_revision else _INITIAL_TEMPERATURE, _ROUND_COUNT
+        ):
             for index, (relay, parent) in enumerate(random.choices(moves, k=step_count)):
                 if index % _MOVES_PER_YIELD == 0:
                     yield
