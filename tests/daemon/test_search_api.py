@@ -3,17 +3,29 @@
 import json
 import re
 import time
+from contextlib import closing
+from itertools import product
 from pathlib import Path
+from random import Random
 
 import pytest
 from support.api import invoke_command, send_request
 from support.inboxes import add_inbox_messages
-from support.processes import provision_member
-from support.search import create_photo
+from support.processes import create_identity, provision_member
+from support.search import create_photo, create_segment
 
+from ridgemesh.backbone.serialization import pack_value
 from ridgemesh.daemon.schema import REQUEST_BODY_BYTES_MAX
+from ridgemesh.daemon.search_client import SearchClient
+from ridgemesh.incident.search.geometry import encode_geometry
 from ridgemesh.messaging.model import Location, Marker, MarkerKind
+from ridgemesh.messaging.store.database import open_database
+from ridgemesh.messaging.store.messages import MessageStore
+from ridgemesh.messaging.store.versioned import merge_record
 from ridgemesh.messaging.track_report import TrackFix, create_track_report
+from ridgemesh.messaging.versioned.core import Value, VersionedRecord
+from ridgemesh.messaging.versioned.kinds import RecordKind
+from ridgemesh.node.layout import NodeLayout
 
 pytestmark = pytest.mark.slow
 
@@ -121,3 +133,43 @@ def test_forms_have_the_people_orders_clues_and_voice_traffic_of_their_period_as
 def test_invalid_request_is_refused_with_its_cause(directories, path, body, expected_error):
     status, response = send_request(directories["Base"], "POST", path, json.dumps(body))
     assert status in (400, 404) and expected_error in response["error"]
+
+
+def draw_data(random):
+    """Return the data of a field, of any type. Bytes are often a list or an outline."""
+    numbers = -1, 0, 3, 2**40, 2**63 - 1
+    texts = "", "Team 1", "segment", "hazard", "ruled_out", "\0" + "x" * 300
+    items = [random.choice([*numbers, *texts, None, 1e300, [], b"\xff"]) for _ in range(random.randint(0, 7))]
+    outline = encode_geometry(create_segment("", random).geometry)
+    blobs = pack_value(items), outline, outline[: random.randint(0, 40)], random.randbytes(12)
+    return random.choice(random.choice([numbers, texts, blobs, blobs, [None]]))
+
+
+@pytest.mark.parametrize("call_sign", ["Base", "Team 1"])
+def test_records_with_unexpected_values_break_no_screen(tmp_path, start_node, create_listener, call_sign):
+    directory = provision_member(tmp_path / "node", call_sign, create_listener().getsockname()[1])
+    start_node(directory)
+    paths = ["/shapes", "/briefing", "/clues", "/teams", "/shapes/export/kml"]
+    if call_sign == "Base":
+        run_command(directory, "incident", "open", "Hiker", "--at", "2020-01-01")
+        clue = Marker(MarkerKind.CLUE, Location(46.5, 7.8), "Glove")
+        add_inbox_messages(directory, [("Team 1", time.time(), clue)], is_to_command=True)
+        paths += "/coverage", "/people", "/voice-log"
+        paths += (f"/forms/{name}" for name in (204, 211, 214, 309, "clues"))
+    else:
+        paths += "/own-status", "/team-view"
+    clues = send_request(directory, "GET", "/clues")[1]["clues"]
+    keys = [b"", b"A", b"\xff", create_identity("Team 1").address]
+    keys += (bytes.fromhex(clue["marker_id"]) for clue in clues)
+    keys += (short_address.to_bytes(2) for short_address in range(1, 8))
+    random, kinds = Random(1), range(RecordKind.SHAPE, RecordKind.PHOTO + 1)
+    with closing(open_database(NodeLayout(directory).database)) as database:
+        store = MessageStore(database)
+        for sequence in range(1, 40):
+            with store.open_transaction():
+                for kind, key in product(kinds, keys):
+                    fields = {i: (Value(((bytes(6), sequence),), draw_data(random)),) for i in range(4)}
+                    merge_record(store, VersionedRecord(kind, key, fields))
+            client = SearchClient(directory)
+            for path in paths:
+                client.get_document(path)
