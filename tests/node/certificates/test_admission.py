@@ -199,6 +199,7 @@ def test_gateway_that_was_off_fetches_the_certificates_from_its_peers():
     district.simulation.wait_until(lambda: not district.get_roster("gateway1").certificates.is_empty, 20)
 
 
+@pytest.mark.slow
 def test_guest_is_refused_from_its_expiry_on_and_says_so_until_it_is_renewed():
     district = create_district(["handheld0"])
     guest = parse_certificate(district.recertify_member("handheld0", district.utc_s + 100)).member
@@ -223,6 +224,7 @@ def test_guest_is_refused_from_its_expiry_on_and_says_so_until_it_is_renewed():
 
 
 @pytest.mark.parametrize("fault", ["forged", "over-delegated"])
+@pytest.mark.slow
 def test_invalid_certificate_is_refused_plainly_with_little_airtime(fault):
     district = create_district(["handheld0"])
     identities, expiry_s = district.simulation.district.identities, district.utc_s + 9000
@@ -242,6 +244,7 @@ def test_invalid_certificate_is_refused_plainly_with_little_airtime(fault):
     assert len(list_certificate_frames(district.simulation, "handheld0")) < 20
 
 
+@pytest.mark.slow
 def test_flood_of_lookups_and_forgeries_gets_only_the_stated_airtime():
     district = create_district(["handheld0"])
     district.publish_changes()
