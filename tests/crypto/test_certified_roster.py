@@ -48,6 +48,27 @@ def test_relay_knows_the_role_and_index_of_a_radio_without_its_certificate(role)
     assert roster.get_relay_index(address) == issuer.roster.get_relay_index(address)
 
 
+def test_relay_resolves_a_path_through_founders_and_routers_without_certificates():
+    issuer = create_authority()
+    path = issuer.roster.list_short_addresses(Role.GATEWAY) + issuer.roster.list_short_addresses(Role.RELAY)
+    for index, role in enumerate([Role.RELAY, Role.GATEWAY] * 2):
+        path.append(issuer.certify_member(create_applicant(f"New {index}", role)).short_address)
+    roster = create_relay_roster(issuer)
+
+    assert roster.list_routers(list(map(roster.get_relay_index, path))) == path
+
+
+def test_member_count_includes_the_certificates():
+    issuer = create_authority()
+    founder_count = issuer.roster.estimate_member_count()
+    for index in range(3):
+        issuer.certify_member(create_applicant(f"New {index}", Role.HANDHELD))
+    issuer.certify_member(issuer.roster.get_member(4))
+
+    assert founder_count == len(create_founding_roster())
+    assert issuer.roster.estimate_member_count() == founder_count + 3
+
+
 @pytest.mark.parametrize("role", [Role.HANDHELD, Role.RELAY, Role.GATEWAY, Role.COORDINATOR])
 @pytest.mark.parametrize("has_certificate", [False, True])
 def test_only_a_handheld_address_is_carried_again_and_only_once_the_old_key_is_retired(role, has_certificate):

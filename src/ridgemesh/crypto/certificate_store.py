@@ -69,6 +69,10 @@ class CertificateStore:
             return [item for item, value in enumerate(self.read_fingerprints(0, ADDRESS_COUNT)) if value]
         return list(self._register.find_items(ROLES, bytes([role]), ADDRESS_COUNT))
 
+    def count_certificates(self, first_address: int) -> int:
+        count = 0 if self.is_empty else ADDRESS_COUNT - first_address
+        return count and count - self.read_fingerprints(first_address, count).count(0)
+
     def list_data(self) -> list[bytes]:
         """Return every certificate, starting with the archive."""
         slots = *range(ADDRESS_COUNT, self._slot_count), *self.list_short_addresses()

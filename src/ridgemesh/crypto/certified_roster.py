@@ -4,7 +4,7 @@
 frames, and needs none. docs/reference/security.md lists the invariants.
 """
 
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from copy import copy
 
@@ -202,6 +202,10 @@ class CertifiedRoster(Roster):
             return role if revocation_epoch <= self.accepted_epoch_min else None
         return None if revocation_epoch or role is Role.COORDINATOR else role
 
+    def estimate_member_count(self) -> int:
+        """A radio holds at least the certificates that were issued before its own."""
+        return len(self) + self.certificates.count_certificates(len(self) + 1)
+
     def may_share_team(self, short_address: int, teammate: int) -> bool:
         """Without a member's certificate, its team is unknown, and may be any."""
         addresses = short_address, teammate
@@ -219,6 +223,14 @@ class CertifiedRoster(Roster):
         return super().get_relay_index(short_address) + sum(
             self._count_preceding_certificates(role, short_address) for role in (Role.RELAY, Role.GATEWAY)
         )
+
+    def list_routers(self, relay_indexes: Sequence[int]) -> list[int]:
+        """A shared index names a founder, or else the first address of its block."""
+        routers = []
+        for index in relay_indexes:
+            block = ROLE_ADDRESSES[Role.RELAY if index % 2 else Role.GATEWAY]
+            routers += self.founding.list_routers([index]) or [block.start + (255 - index) // 2]
+        return routers
 
     def get_gateway_index(self, short_address: int) -> int:
         count = self._count_preceding_certificates(Role.GATEWAY, short_address)

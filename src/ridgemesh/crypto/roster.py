@@ -2,7 +2,7 @@
 
 import re
 from bisect import bisect_left
-from collections.abc import Iterator
+from collections.abc import Iterator, Sequence
 from enum import IntEnum
 from itertools import filterfalse, islice
 from mmap import mmap
@@ -169,6 +169,10 @@ class Roster:
         """Return whether `read_record` knows `short_address`."""
         return 0 < short_address <= self._member_count
 
+    def estimate_member_count(self) -> int:
+        """Return the size of the district, by which nodes spread their transmissions."""
+        return self._member_count
+
     def may_share_team(self, short_address: int, teammate: int) -> bool:
         member, other = self.get_member(short_address), self.get_member(teammate)
         return member is not None and other is not None and member.team == other.team
@@ -196,6 +200,11 @@ class Roster:
         """Return how many relays and gateways precede `short_address`. Later rosters do not change it."""
         roles = self._read_roles(short_address)
         return roles.count(Role.RELAY) + roles.count(Role.GATEWAY)
+
+    def list_routers(self, relay_indexes: Sequence[int]) -> list[int]:
+        """Return the short addresses for `relay_indexes`, without those that are unknown."""
+        routers = sorted(self.list_short_addresses(Role.RELAY) + self.list_short_addresses(Role.GATEWAY))
+        return [routers[index] for index in relay_indexes if index < len(routers)]
 
     def get_gateway_index(self, short_address: int) -> int:
         return self._read_roles(short_address).count(Role.GATEWAY)

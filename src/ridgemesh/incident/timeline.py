@@ -129,7 +129,7 @@ class Timeline:
         recipients = sorted(filter(None, map(roster.find_record, addresses)))
         if len(recipients) == len(short_addresses) or not row.team:
             return recipients
-        return [roster.read_record(value) for value in short_addresses if 0 < value <= len(roster)]
+        return list(map(roster.read_record, filter(roster.has_record, short_addresses)))
 
     def _get_name(self, address: bytes) -> str:
         member = self.roster.find_record(address)

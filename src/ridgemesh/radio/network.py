@@ -114,7 +114,7 @@ class RadioNetwork(ABC):
         self._link.cancel_entries(
             entry
             for entry in self._link.queue.list_entries()
-            if 0 < entry.source <= len(roster) and roster.get_role(entry.source) is None
+            if roster.has_record(entry.source) and roster.get_role(entry.source) is None
         )
 
     @property

@@ -38,7 +38,7 @@ class DeferredPublication:
 
     @property
     def is_enabled(self) -> bool:
-        return len(self._roster) > IMMEDIATE_MEMBER_COUNT_MAX
+        return self._roster.estimate_member_count() > IMMEDIATE_MEMBER_COUNT_MAX
 
     def start_timer(self, own_short_address: int, now_s: float) -> None:
         """The address sets the phase, because the requests of gateways that start together would collide."""

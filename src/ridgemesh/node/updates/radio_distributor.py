@@ -501,7 +501,8 @@ class RadioDistributor:
     def _compute_window_s(self, now_s: float) -> float:
         if self._is_handheld and not self._is_request_urgent:
             # It can still exchange messages, and every other handheld has the same request to make.
-            window_s = min(len(self._membership.roster) * _WINDOW_PER_MEMBER_S, _WINDOW_MAX_S)
+            member_count = self._membership.roster.estimate_member_count()
+            window_s = min(member_count * _WINDOW_PER_MEMBER_S, _WINDOW_MAX_S)
             window_s = _HANDHELD_WINDOW_MIN_S + window_s * (_RETRY_WINDOW_SHARE if self._request_count else 1)
             return min(window_s, _EXPEDITED_WINDOW_S) if now_s < self._updater.expedited_until_s else window_s
         window_s = _HANDHELD_WINDOW_MIN_S if self._is_handheld else _ROUTER_WINDOW_S

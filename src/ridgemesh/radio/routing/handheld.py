@@ -226,7 +226,8 @@ class HandheldRouter(Router):
     def _merge_timebases(self, relay: int, beacon: Beacon, now_s: float) -> None:
         """Gateways whose hubs are not connected cannot agree on the time over the backbone."""
         is_urgent = now_s < self.outsider_packet_s + _CONTACT_LIFETIME_S
-        if is_urgent or self._context.random.random() * len(self._context.roster) < _MERGE_MEMBER_COUNT:
+        member_count = self._context.roster.estimate_member_count()
+        if is_urgent or self._context.random.random() * member_count < _MERGE_MEMBER_COUNT:
             self.peer_time.merge_timebases(relay, beacon, now_s)
 
     def _has_contact(self, now_s: float) -> bool:
@@ -454,7 +455,7 @@ class HandheldRouter(Router):
         return _UPDATE_WINDOW_S
 
     def _compute_shared_window_s(self) -> float:
-        member_count = len(self._context.roster)
+        member_count = self._context.roster.estimate_member_count()
         return min(_UPDATE_WINDOW_S + member_count * _UPDATE_WINDOW_PER_MEMBER_S, _UPDATE_WINDOW_MAX_S)
 
     def _schedule_update(self, window_s: float, now_s: float) -> None:

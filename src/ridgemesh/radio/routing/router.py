@@ -66,13 +66,7 @@ class Router(ABC):
         """Return the relays from the parent to the root. A shared path id names its first relay."""
         if (parent := self.neighbors.get_neighbor(self.parent)) is None:
             return []
-        roster = self._context.roster
-        relays = (
-            sorted(roster.list_short_addresses(Role.RELAY) + roster.list_short_addresses(Role.GATEWAY))
-            if parent.path
-            else []
-        )
-        between = [relays[path_id] for path_id in parent.path if path_id < len(relays)]
+        between = self._context.roster.list_routers(parent.path) if parent.path else []
         return list(dict.fromkeys([parent.address, *between, self.root]))
 
     def count_unverified_relay(self, relay: int, now_s: float) -> None:
