@@ -139,18 +139,17 @@ A lone newcomer showed an ended SOS as open until it had read that far. Holding 
 
 ### An SOS and an order
 
-Simulated, with 3 gateways. The figures are the bytes that members send, above those of an idle district.
+`command_log_bytes.py` simulates these. The figures are the bytes that members send, above those of an idle district.
 
 | Case | Before | After |
 | --- | --- | --- |
 | An SOS, 20 coordinators | 148 kB | 16 kB |
 | An SOS, 40 coordinators | 523 kB | 27 kB |
-| An order, 20 coordinators | 18 kB | unchanged |
 
 Delaying the copies of an SOS until the owner's push has had its time would have been shorter. A wrong clock at the owner would then have silenced the alarm everywhere, so the others save it at once, and only defer its number.
 If its owner has just died, the proof of an SOS comes 1.5 s later than before.
 
-An order's 18 kB are its entry and its outcome to each of 19 peers (10.7 kB), a probe and a claim to each (3.6 kB), and the stores (1.9 kB). The 34 kB above included the idle traffic. Claims now go only to online peers.
+An order is no cheaper: with 20 coordinators, it cost 19 and 18 kB at intervals of 3 and 30 s before, and 22 kB at 10 s afterward. Most of that is its entry and its outcome to each of 19 peers (10.7 kB), a probe and a claim to each (3.6 kB), and the stores (1.9 kB). The 34 kB above included the idle traffic. Claims now go only to online peers.
 The outcome could omit the signer's key of 96 bytes, which the roster has. That would save 1.8 kB, and was not built.
 
 ### Syncs and overload
@@ -161,7 +160,7 @@ After a failed sync, the kernel can report the next one as successful, so only a
 With 30 ms for a sync and 200 messages a second, two coordinators proved them in 0.17 s at the median, against 0.35 s before. That is one pair of runs on a loaded machine.
 
 **A slow computer collapsed.** The owner refused envelopes only when 256 waited. If those took longer than the gateways' timeout, every owner got them, and repeated the work.
-With a sleep of 12 ms in each signature, two owners can prove about 135 a second:
+With `--sign-ms 12`, two owners can prove about 135 a second:
 
 | Offered | Groups of 128, and a limit of 256 | Groups of 32, and a limit of 0.3 s |
 | --- | --- | --- |
