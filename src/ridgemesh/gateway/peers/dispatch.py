@@ -215,7 +215,7 @@ class Dispatcher:
         everyone, packet = self._channel.roster.list_short_addresses(Role.COORDINATOR), pending.packet
         responsive = owners.list_owners(now_s)
         if packet.is_emergency and (pending.attempt_count or not responsive):
-            return responsive if responsive and pending.attempt_count < _OWNER_ATTEMPT_COUNT else everyone, 0
+            return responsive if responsive and pending.attempt_count == 1 else everyone, 0
         if pending.attempt_count >= _OWNER_ATTEMPT_COUNT and responsive:
             return responsive, 0
         owner = owners.select_owner(packet.source, pending.delivery_id, now_s)

@@ -15,6 +15,7 @@ _TIMEOUT_MARGIN_S = 1.0
 _WINDOW_RANGE_BYTES = (1024, 32_768)
 # A response may occupy the slowest link for this long, and so delay a proof or an order behind it.
 _QUEUE_DELAY_S = 0.25
+_QUEUE_DELAY_SHARE = 0.1  # Or for this share of a longer round trip, whose jitter is greater too.
 
 
 def create_request_id(now_s: float) -> int:
@@ -45,10 +46,12 @@ class RequestLink:
         self.round_trip_s = max(sample_s, (3 * self.round_trip_s + sample_s) / 4)
         # The minimum creeps up, in case the route has become longer.
         self._round_trip_s_min = min(sample_s, self._round_trip_s_min + _QUEUE_DELAY_S / 16)
-        if sample_s > self._round_trip_s_min + _QUEUE_DELAY_S:
+        delay_s_max = max(_QUEUE_DELAY_S, _QUEUE_DELAY_SHARE * self._round_trip_s_min)
+        delay_share = (sample_s - self._round_trip_s_min) / delay_s_max
+        if delay_share > 1:
             self._scale_window(0.5 if size_bytes else 1)
-        elif sample_s < self._round_trip_s_min + _QUEUE_DELAY_S / 2 and 2 * size_bytes > self.window_bytes:
-            self._scale_window(2)
+        elif delay_share < 0.5 and 2 * size_bytes > self.window_bytes:
+            self._scale_window(4 if delay_share < 0.2 and delay_s_max > _QUEUE_DELAY_S else 2)
 
     def record_timeout(self) -> None:
         self.timeout_count += 1
