@@ -92,6 +92,8 @@ class CommandTransport(MemberTransport):
         self._proof_counts: OrderedDict[bytes, int] = OrderedDict()  # By key.
         self._carriers: OrderedDict[int, _Proof] = OrderedDict()  # Those with a record, by delivery id.
         self._waiting_proofs: list[_Proof] = []
+        # The unsent replies to copies, by gateway and delivery id. A duplicate's proof would be longer.
+        self._copy_replies: OrderedDict[tuple[int, int], list[Packet]] = OrderedDict()
 
     @property
     def timer_s(self) -> float:
@@ -235,17 +237,25 @@ class CommandTransport(MemberTransport):
 
     def _answer_request(self, request: _Request, now_s: float) -> None:
         gateway, delivery = request.gateway, request.delivery
+        key = gateway, delivery.delivery_id
         self.dispatcher.record_serving_gateway(delivery.packet.source, gateway)
         if delivery.flags & DeliveryFlag.COPY:  # It gets no result, so that its retry gets an answer.
             # A sender gets few rejections, so this may be its only one.
             for packet in request.replies if request.is_rejected else ():
                 self.dispatcher.schedule_delivery(self._create_reply(delivery, packet, True, now_s))
+            if (
+                any(packet.kind is PacketKind.PROOF for packet in request.replies)
+                and key not in self._copy_replies
+            ):
+                insert_bounded(self._copy_replies, key, request.replies, DELIVERY_ID_COUNT_MAX)
             return
-        insert_bounded(self._delivery_ids, (gateway, delivery.delivery_id), None, DELIVERY_ID_COUNT_MAX)
+        request.replies = self._copy_replies.pop(key, request.replies)
+        insert_bounded(self._delivery_ids, key, None, DELIVERY_ID_COUNT_MAX)
         is_doubtful = request.is_rejected
-        for key in request.keys:
-            insert_bounded(self._proof_counts, key, self._proof_counts.get(key, 0) + 1, DELIVERY_ID_COUNT_MAX)
-            is_doubtful |= self._proof_counts[key] > _PROOF_COUNT_MAX
+        for entry_key in request.keys:
+            proof_count = self._proof_counts.get(entry_key, 0) + 1
+            insert_bounded(self._proof_counts, entry_key, proof_count, DELIVERY_ID_COUNT_MAX)
+            is_doubtful |= proof_count > _PROOF_COUNT_MAX
         is_from_gateway = self._channel.roster.get_role(gateway) is Role.GATEWAY
         is_sole_recipient = is_from_gateway and not delivery.flags & DeliveryFlag.SEARCH
         result = Result.UNKNOWN if is_doubtful and is_sole_recipient else Result.ACCEPTED
