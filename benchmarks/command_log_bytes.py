@@ -1,4 +1,4 @@
-"""Simulates what an SOS or an order costs on the backbone: `command_log_bytes.py COORDINATOR_COUNT sos|order`.
+"""Simulates the backbone cost of an SOS or an order: `command_log_bytes.py COORDINATOR_COUNT sos|order`.
 
 It prints the bytes that members send for each, by type of datagram, above those of an idle district.
 """

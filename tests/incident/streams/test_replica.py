@@ -282,7 +282,7 @@ def test_order_during_a_slow_join_outlives_its_author_once_it_is_confirmed(fault
 @pytest.mark.parametrize("delay_s", [2, 70], ids=["before_the_next_checkpoint", "behind_much_history"])
 @pytest.mark.parametrize("is_in_checkpoint", [False, True])
 def test_lone_new_coordinator_never_shows_an_ended_sos_as_open(is_in_checkpoint, delay_s):
-    simulation = create_lone_district(gateway_count=3, latency_s=0.3)
+    simulation = create_lone_district(gateway_count=3 if delay_s < 30 else 2, latency_s=0.3)
     (day, night), sender = simulation.coordinators, simulation.handhelds[0]
     deliver_message(simulation, sender, "Starting")
     simulation.advance_time(0 if is_in_checkpoint else PEER_TIMEOUT_S + 35)
