@@ -5,6 +5,7 @@ from support.messaging import MemberNetwork
 
 from ridgemesh.incident.sos import SOS_EXPIRY_S, SosService
 from ridgemesh.incident.team_status import INACTIVE_AFTER_S, list_last_contacts, list_team_statuses
+from ridgemesh.messaging.delivery.downtime import CLOCK_TOLERANCE_S
 from ridgemesh.messaging.model import Location
 from ridgemesh.messaging.store import positions
 from ridgemesh.messaging.store.conversations import list_conversation_messages
@@ -55,8 +56,16 @@ def test_pages_and_tracks_are_in_written_order_under_loss_reboots_and_clock_step
     for index in range(40):
         if index % 4 == 0:
             network.advance_time(3)
+            sender.clock_error_s = random.choice(CLOCK_ERRORS_S)
+            # Two clocks that agree confirm a step of days as time without power, and the messages expire.
+            recipient.clock_error_s = random.choice(
+                [
+                    error_s
+                    for error_s in CLOCK_ERRORS_S
+                    if abs(error_s - sender.clock_error_s) > CLOCK_TOLERANCE_S
+                ]
+            )
             for endpoint in network.endpoints:
-                endpoint.clock_error_s = random.choice(CLOCK_ERRORS_S)
                 endpoint.reboot_host()
         for content in str(index), Location(index, 7):
             sender.send_message(recipient, content, expiry_s=DAY_S, is_emergency=random.random() < 0.2)
