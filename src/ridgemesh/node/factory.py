@@ -10,14 +10,14 @@ from ridgemesh.node.context import NodeContext
 
 def create_node(context: NodeContext, now_s: float) -> Node:
     """Boot a node. It may call its ports before this function returns."""
-    if isinstance(context.roster, CertifiedRoster):
-        from ridgemesh.node.certificates.factory import create_certified_node
-
-        return create_certified_node(context, now_s)
     # Custody is off under a duty cycle below 10%: with it, a district at 1% broke P5, for a reason that is
     # not known yet (journal/dead-zones.md). It would forward an SOS there too, so remove this once it is.
     if not context.radio_parameters.allows_overtaking:
         context = replace(context, custody_flash=None)
+    if isinstance(context.roster, CertifiedRoster):
+        from ridgemesh.node.certificates.factory import create_certified_node
+
+        return create_certified_node(context, now_s)
     match context.role:
         case Role.RELAY:
             from ridgemesh.node.relay import RelayNode
