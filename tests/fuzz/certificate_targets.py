@@ -89,7 +89,7 @@ class CertificateMessageTarget:
             update[2:] for line in lines if (update := parse_frame(bytes.fromhex(line["frame"])).update)
         }
         payloads = {
-            UpdateType.CERTIFICATE_REQUEST: bytes(2),
+            UpdateType.CERTIFICATE_REQUEST: bytes(4),
             UpdateType.CERTIFICATE_CHUNK: encode_certificate_chunk(data, 0, 400),
             UpdateType.SUMMARY: b"\0\0\1" + bytes(range(128)),
             UpdateType.INVENTORY: bytes(258),

@@ -36,7 +36,7 @@ class CertificateAssembler:
         if len(data) < size_bytes:
             return b""
         if parse_certificate(data).member.short_address != owner:
-            raise MalformedPacketError(f"the neighbor at {owner} has sent another member's certificate")
+            raise MalformedPacketError(f"the chunks are not the certificate of short address {owner}")
         return data
 
     def _read_prefix(self, owner: int) -> bytes:

@@ -123,6 +123,9 @@ class CertifiedGatewayNode(CertifiedRouterNode, GatewayNode):
     def _receive_payload(self, handheld: int, payload: CertificatePayload, now_s: float) -> None:
         roster = self.updater.roster
         match payload:
+            case Presentation(data) if parse_certificate(data).member.short_address != handheld:
+                if roster.get_member(handheld) and self.updater.store_certificate(data, now_s):
+                    self.updates.push_certificate(data)  # It has forwarded a bundle of that member.
             case Presentation(data):
                 self._receive_certificate(handheld, data, now_s)
             case Lookup(items) if roster.get_member(handheld):
@@ -152,8 +155,6 @@ class CertifiedGatewayNode(CertifiedRouterNode, GatewayNode):
         roster, is_new = self.updater.roster, False
         try:
             certificate = parse_certificate(data)
-            if certificate.member.short_address != handheld:
-                return
             is_new = self.updater.store_certificate(data, now_s)
             is_valid = roster.find_member(certificate.member.address) is not None
             refusal = None if is_valid else roster.check_certificate(certificate, roster.time_s)

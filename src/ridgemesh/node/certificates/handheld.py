@@ -9,9 +9,11 @@ from typing import NamedTuple
 
 from ridgemesh.core.bounded import insert_bounded
 from ridgemesh.core.errors import MalformedPacketError, StorageError
-from ridgemesh.core.radio_packet import NEARBY_ADDRESS, UPLINK_ADDRESS, Packet, PacketKind
+from ridgemesh.core.radio_packet import CUSTODY_KINDS, NEARBY_ADDRESS, UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.crypto.certificate import RefusalCause, parse_certificate
 from ridgemesh.crypto.roster import Member, Role
+from ridgemesh.custody.handheld import HandheldCustody
+from ridgemesh.custody.wire import CustodyStatus, Receipt, parse_custody_payload
 from ridgemesh.incident.assignments import read_team_names
 from ridgemesh.messaging.model import COMMAND_RECIPIENT
 from ridgemesh.node.certificates.packets import (
@@ -38,6 +40,7 @@ LOOKUP_RETRY_DELAYS_S = 20.0, 60.0, 600.0  # After the last, only another packet
 PRESENTATION_GAP_MIN_S = 30.0  # It doubles with each presentation that gets no valid verdict.
 PRESENTATION_GAP_MAX_S = 900.0
 
+_PROBE_GAP_S = 30.0  # While an emergency has no recipient, and only handhelds are in range.
 _LOOKUP_COUNT_MAX = 64
 _HELD_PACKET_COUNT_MAX = 16
 _HELD_AGE_MAX_S = 120.0  # An older message may have expired at its sender.
@@ -60,8 +63,10 @@ class CertifiedHandheldNode(HandheldNode):
         self._held_packets: deque[tuple[Packet, set[int], float]] = deque(maxlen=_HELD_PACKET_COUNT_MAX)
         self._time_scale = compute_time_scale(context.radio_parameters)
         self._lookup_due_s = math.inf
-        self._lookup_allowed_s = self._presentation_allowed_s = now_s
+        self._lookup_allowed_s = self._presentation_allowed_s = self._probe_allowed_s = now_s
         self._presentation_gap_s = PRESENTATION_GAP_MIN_S
+        self._forwarding_allowed_s = now_s  # Of another member's certificate.
+        self._custody_neighbor = 0  # The handheld that this one has last heard about bundles.
         super().__init__(context, now_s)
         self._fetch_members(partial(read_team_names, self.messenger.context), now_s)
         self._fetch_members(self._list_coordinators, now_s)
@@ -84,6 +89,9 @@ class CertifiedHandheldNode(HandheldNode):
         roster = self.updater.roster
         if self.messenger.is_emergency_awaiting_coordinator():
             self._fetch_members(self._list_coordinators, now_s)
+            if self._custody_neighbor and not self.radio.has_uplink and now_s >= self._probe_allowed_s:
+                self._probe_allowed_s = now_s + _PROBE_GAP_S * self._time_scale
+                self._radio_updates.probe_neighbor(self._custody_neighbor, now_s)
         if now_s >= self._lookup_due_s:
             self._send_lookup(now_s)
         elif roster.requested_call_sign and now_s >= self._lookup_allowed_s:
@@ -103,9 +111,12 @@ class CertifiedHandheldNode(HandheldNode):
             if all(map(get_member, addresses)):
                 self._held_packets.remove(item)
                 if now_s < received_s + _HELD_AGE_MAX_S * self._time_scale:
-                    self._receive_member_packet(packet, now_s)
+                    self._receive_packet(packet, now_s)
 
     def _receive_packet(self, packet: Packet, now_s: float) -> bool:
+        if packet.kind in CUSTODY_KINDS:
+            self._receive_custody_packet(packet, now_s)
+            return True
         if packet.kind is not PacketKind.CERTIFICATE:
             return super()._receive_packet(packet, now_s)
         with suppress(MalformedPacketError):
@@ -129,8 +140,37 @@ class CertifiedHandheldNode(HandheldNode):
             self._held_packets.append((packet, addresses, now_s))
             is_gateway_useless = packet.source in self._lookups or not self.radio.has_uplink
             if packet.destination == NEARBY_ADDRESS and packet.source in addresses and is_gateway_useless:
-                self._radio_updates.fetch_certificate(packet.source, now_s)
+                self._radio_updates.fetch_certificate(packet.source, packet.source, now_s)
             self._add_lookups(addresses, now_s)
+
+    def _receive_custody_packet(self, packet: Packet, now_s: float) -> None:
+        """Each holder of a bundle gets the certificate of its source from the previous holder."""
+        with self.updater.roster.record_misses() as addresses:
+            super()._receive_packet(packet, now_s)
+        if addresses:
+            self._held_packets.append((packet, addresses, now_s))
+        if packet.destination == NEARBY_ADDRESS:
+            self._custody_neighbor = packet.source
+            if addresses:
+                self._radio_updates.fetch_certificate(min(addresses), packet.source, now_s)
+            return
+        self._add_lookups(addresses, now_s)
+        with suppress(MalformedPacketError):
+            receipt = parse_custody_payload(packet.payload) if packet.kind is PacketKind.CUSTODY else None
+            if isinstance(receipt, Receipt) and receipt.status is CustodyStatus.FULL:
+                self._forward_certificate(receipt, now_s)
+
+    def _forward_certificate(self, refusal: Receipt, now_s: float) -> None:
+        """A gateway also refuses a bundle whose source nobody has published."""
+        roster = self.updater.roster
+        entry = (
+            self.custody.store.find_entry(refusal.key) if isinstance(self.custody, HandheldCustody) else None
+        )
+        if entry and entry.depositor and roster.get_member(entry.source):
+            data = roster.certificates.read_data(entry.source)
+            if data and now_s >= self._forwarding_allowed_s:
+                self._forwarding_allowed_s = now_s + PRESENTATION_GAP_MIN_S * self._time_scale
+                self._send_payload(UPLINK_ADDRESS, Presentation(data), entry.is_emergency, now_s)
 
     def _list_coordinators(self) -> list[Member | None]:
         """If every known coordinator is revoked, the grants of the command key name the others."""
@@ -162,7 +202,7 @@ class CertifiedHandheldNode(HandheldNode):
         self._lookup_allowed_s, self._lookup_due_s = allowed_s, max(allowed_s, due_s)
 
     def _send_lookup(self, now_s: float) -> None:
-        """Without a gateway, ask the member itself."""
+        """Without a gateway, ask the member itself, and a handheld in range."""
         has_gateway = self.radio.has_uplink
         lookups = [item for item in self._list_open_lookups() if item[1].due_s <= now_s]
         items = []
@@ -170,6 +210,8 @@ class CertifiedHandheldNode(HandheldNode):
             due_s = now_s + LOOKUP_RETRY_DELAYS_S[attempt_count] * self._time_scale
             self._lookups[address] = _PendingLookup(due_s, attempt_count + 1)
             items.append((address, self.updater.roster.certificates.get_fingerprint(address)))
+        if self._custody_neighbor and not has_gateway:
+            self._radio_updates.fetch_certificate(items[0][0], self._custody_neighbor, now_s)
         self._send_payload(UPLINK_ADDRESS if has_gateway else items[0][0], Lookup(tuple(items)), False, now_s)
         self._schedule_lookups(now_s + LOOKUP_GAP_S * self._time_scale)
 

@@ -9,6 +9,7 @@ import math
 from ridgemesh.node.certificates.updater import OFFER_MARK, StatementUpdater
 from ridgemesh.node.updates.messages import (
     CERTIFICATE_OFFSET,
+    CERTIFICATE_REQUEST,
     NONCE_BYTES,
     REQUEST,
     UpdateMessage,
@@ -27,25 +28,29 @@ class StatementDistributor(RadioDistributor):
 
     has_stranded_emergency = False  # This handheld has an emergency to send, and no gateway.
     _offer_offset: int | None = None  # In the own certificate, which the server has demanded.
-    _unknown_neighbor = 0  # Requests ask for its certificate, to read its grant or its broadcast.
+    _unknown_member = 0  # Requests ask for its certificate, to read its grant, broadcast or bundle.
+    _certificate_server = 0  # That member, or a handheld that forwards for it.
     _is_fetching = False  # This node needs nothing but that certificate.
     _is_exchanging = False  # The last answer was about a certificate, and needs a further request.
 
     def probe_router(self, router: int, now_s: float) -> None:
-        """Ask `router` for a newer key or statement without waiting for its advertisement."""
         if self._is_router(router):
-            self._start_requests(router, -math.inf, now_s)
+            self.probe_neighbor(router, now_s)
 
-    def fetch_certificate(self, neighbor: int, now_s: float) -> None:
-        """Ask the handheld `neighbor` itself, with which this one may share no route and no mesh time."""
+    def probe_neighbor(self, neighbor: int, now_s: float) -> None:
+        """Ask `neighbor` for a newer key or statement without waiting for its advertisement."""
+        self._start_requests(neighbor, -math.inf, now_s)
+
+    def fetch_certificate(self, short_address: int, neighbor: int, now_s: float) -> None:
+        """Ask the handheld `neighbor`, with which this one may share no route and no mesh time."""
         if self._start_requests(neighbor, 0.0, now_s):
-            self._unknown_neighbor, self._is_fetching = neighbor, True
+            self._unknown_member, self._certificate_server, self._is_fetching = short_address, neighbor, True
 
     def handle_membership_change(self, now_s: float) -> None:
-        if self._membership.roster.get_member(self._unknown_neighbor):
-            if self._is_fetching and self._server == self._unknown_neighbor:
+        if self._membership.roster.get_member(self._unknown_member):
+            if self._is_fetching and self._server == self._certificate_server:
                 self._stop_requests()
-            self._unknown_neighbor, self._is_fetching = 0, False
+            self._unknown_member, self._certificate_server, self._is_fetching = 0, 0, False
         super().handle_membership_change(now_s)
 
     def handle_stale_neighbor(self, sender: int, now_s: float) -> None:
@@ -76,8 +81,8 @@ class StatementDistributor(RadioDistributor):
                     self._updater.receive_certificate_chunk(sender, message.payload[NONCE_BYTES:], now_s)
                 payload = REQUEST.pack(OFFER_MARK, message.payload[:NONCE_BYTES])
                 return message._replace(message_type=UpdateType.EARLY_KEY_REQUEST, payload=payload)
-            case UpdateType.CERTIFICATE_CHUNK if not is_addressed and sender == self._unknown_neighbor:
-                self._updater.receive_certificate_chunk(sender, message.payload, now_s)
+            case UpdateType.CERTIFICATE_CHUNK if not is_addressed and sender == self._certificate_server:
+                self._updater.receive_certificate_chunk(self._unknown_member, message.payload, now_s)
             case UpdateType.ADVERTISEMENT:
                 self._updater.observe_advertisement(message)
         return message
@@ -88,11 +93,12 @@ class StatementDistributor(RadioDistributor):
             case UpdateType.CERTIFICATE_DEMAND if len(message.payload) == CERTIFICATE_OFFSET.size:
                 self._offer_offset, self._is_exchanging = int.from_bytes(message.payload), True
                 return bool(self._offer_offset)  # A neighbor that refuses the certificate starts over.
-            case UpdateType.CERTIFICATE_CHUNK if sender == self._unknown_neighbor:
-                self._is_exchanging = updater.receive_certificate_chunk(sender, message.payload, now_s)
+            case UpdateType.CERTIFICATE_CHUNK if sender == self._certificate_server:
+                owner = self._unknown_member
+                self._is_exchanging = updater.receive_certificate_chunk(owner, message.payload, now_s)
                 return self._is_exchanging
             case UpdateType.KEY_GRANT if not updater.roster.get_member(sender):
-                self._unknown_neighbor, self._is_exchanging = sender, True
+                self._unknown_member, self._certificate_server, self._is_exchanging = sender, sender, True
                 return False
         return super()._receive_response(sender, message, now_s)
 
@@ -110,8 +116,9 @@ class StatementDistributor(RadioDistributor):
             self._request_count, self._request_due_s = 0, math.inf
             return updater.create_key_request(None)
         # Every other request without an answer is an ordinary one, in case the certificate is refused.
-        if server == self._unknown_neighbor and (self._is_fetching or self._request_count % 2):
-            payload = CERTIFICATE_OFFSET.pack(updater.count_certificate_bytes(server))
+        if server == self._certificate_server and (self._is_fetching or self._request_count % 2):
+            owner = self._unknown_member
+            payload = CERTIFICATE_REQUEST.pack(owner, updater.count_certificate_bytes(owner))
             return updater.create_message(UpdateType.CERTIFICATE_REQUEST, payload)
         if is_cut_off and is_key_offered:
             return updater.create_key_request(0 if offset is None and is_first else offset)

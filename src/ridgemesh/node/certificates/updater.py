@@ -20,6 +20,7 @@ from ridgemesh.node.certificates.chunks import CertificateAssembler, encode_cert
 from ridgemesh.node.context import NodeContext
 from ridgemesh.node.updates.messages import (
     CERTIFICATE_OFFSET,
+    CERTIFICATE_REQUEST,
     CHUNK_HEADER,
     NONCE_BYTES,
     PAGE_REQUEST,
@@ -86,7 +87,8 @@ class StatementUpdater(MembershipUpdater):
     def create_key_request(self, offer_offset: int | None) -> UpdateMessage:
         """Ask for the key even ahead of the statement, with the own certificate from `offer_offset` on."""
         request = super().create_request()
-        if offer_offset is not None and (chunk := self._encode_own_chunk(offer_offset, NONCE_BYTES)):
+        own_address = self.membership.short_address
+        if offer_offset is not None and (chunk := self._encode_chunk(own_address, offer_offset, NONCE_BYTES)):
             return self.create_message(UpdateType.CERTIFICATE_OFFER, self._nonce + chunk)
         return request._replace(message_type=UpdateType.EARLY_KEY_REQUEST)
 
@@ -97,7 +99,9 @@ class StatementUpdater(MembershipUpdater):
         if self.is_forked(request):
             return self.create_conflict(request.version[0])
         if request.message_type == UpdateType.CERTIFICATE_REQUEST:
-            chunk = self._encode_own_chunk(int.from_bytes(request.payload), 0)
+            address, offset = CERTIFICATE_REQUEST.unpack(request.payload)
+            is_served = self._is_handheld or address == self.membership.short_address
+            chunk = self._encode_chunk(address, offset, 0) if is_served else b""
             return self.create_message(UpdateType.CERTIFICATE_CHUNK, chunk) if chunk else None
         is_outdated = request.version[0] < self.roster.number
         if request.message_type == UpdateType.EARLY_KEY_REQUEST:
@@ -188,10 +192,10 @@ class StatementUpdater(MembershipUpdater):
         self._save_register(False, now_s)
         return is_new
 
-    def receive_certificate_chunk(self, sender: int, chunk: bytes, now_s: float) -> bool:
-        """Return whether `chunk` continues the certificate of `sender`, or completes one that is new."""
+    def receive_certificate_chunk(self, owner: int, chunk: bytes, now_s: float) -> bool:
+        """Return whether `chunk` continues the certificate of `owner`, or completes one that is new."""
         try:
-            data = CertificateAssembler(self.roster.register).add_chunk(sender, chunk)
+            data = CertificateAssembler(self.roster.register).add_chunk(owner, chunk)
             return not data or self.store_certificate(data, now_s)
         except (MalformedPacketError, StorageError) as error:
             self._last_error = str(error)
@@ -199,9 +203,9 @@ class StatementUpdater(MembershipUpdater):
         finally:
             self._save_register(False, now_s)
 
-    def count_certificate_bytes(self, neighbor: int) -> int:
-        """Return how much of the certificate of `neighbor` has arrived."""
-        return CertificateAssembler(self.roster.register).count_bytes(neighbor)
+    def count_certificate_bytes(self, owner: int) -> int:
+        """Return how much of the certificate of `owner` has arrived."""
+        return CertificateAssembler(self.roster.register).count_bytes(owner)
 
     def handle_timer(self, now_s: float) -> None:
         if now_s >= self._notification_due_s:
@@ -220,8 +224,8 @@ class StatementUpdater(MembershipUpdater):
             return self._apply_key(grant, None, now_s)
         return super()._apply_grant(grant, now_s)
 
-    def _encode_own_chunk(self, offset: int, reserved_bytes: int) -> bytes:
-        data = self.roster.certificates.read_data(self.membership.short_address)
+    def _encode_chunk(self, short_address: int, offset: int, reserved_bytes: int) -> bytes:
+        data = self.roster.certificates.read_data(short_address)
         return encode_certificate_chunk(data, offset, self._payload_bytes_max - reserved_bytes)
 
     def _create_key_response(

@@ -12,6 +12,7 @@ NONCE_BYTES = 4
 REQUEST = struct.Struct(f">B{NONCE_BYTES}s")  # offset in the next update, nonce
 PAGE_REQUEST = struct.Struct(">HH")  # key epoch, lowest short address
 CERTIFICATE_OFFSET = struct.Struct(">H")
+CERTIFICATE_REQUEST = struct.Struct(">HH")  # short address, offset
 CHUNK_HEADER = struct.Struct(">HBB")  # number of the resulting roster, offset, size of the whole update
 PREVIEW = struct.Struct(f">H{KEY_BYTES}s")  # handheld, masked key
 # The requester's roster number, and its fingerprint in the sender's history. An abandonment may follow.
@@ -51,7 +52,7 @@ REQUEST_TYPES: dict[int, struct.Struct] = {  # With the layout of the payload.
     UpdateType.BATCH_REQUEST: REQUEST,
     UpdateType.EARLY_KEY_REQUEST: REQUEST,
     UpdateType.REVOCATION_PAGE_REQUEST: PAGE_REQUEST,
-    UpdateType.CERTIFICATE_REQUEST: CERTIFICATE_OFFSET,
+    UpdateType.CERTIFICATE_REQUEST: CERTIFICATE_REQUEST,
 }
 # The answers to a request for a key, which a node with the same version may give too.
 GRANT_TYPES = (
