@@ -284,13 +284,14 @@ def test_order_during_a_slow_join_outlives_its_author_once_it_is_confirmed(fault
 def test_lone_new_coordinator_never_shows_an_ended_sos_as_open(is_in_checkpoint, delay_s):
     simulation = create_lone_district(gateway_count=3 if delay_s < 30 else 2, latency_s=0.3)
     (day, night), sender = simulation.coordinators, simulation.handhelds[0]
-    deliver_message(simulation, sender, "Starting")
-    simulation.advance_time(0 if is_in_checkpoint else PEER_TIMEOUT_S + 35)
+    if not is_in_checkpoint:  # The first entry causes the first checkpoint.
+        deliver_message(simulation, sender, "Starting")
+        simulation.advance_time(PEER_TIMEOUT_S + 35)
     notice_id = raise_alert(simulation, sender)
     simulation.advance_time(PEER_TIMEOUT_S + 35 if is_in_checkpoint else 0)
     call_node(sender, SosService(sender.node.messenger).cancel_alert, notice_id)
     simulation.wait_until(lambda: list_alert_states(day) == ["cancelled"])
-    simulation.advance_time(1)
+    simulation.advance_time(5)  # Both writes of the cancellation precede the history.
     add_history(day, [bytes(16)], 3 * delay_s)
     simulation.advance_time(delay_s)
     stop_nodes(simulation, day, *simulation.handhelds)
