@@ -323,7 +323,8 @@ class RelayRouter(Router):
                 self.tree.set_parent(child, relay)
         if len(report.children) < REPORT_CHILD_COUNT_MAX:
             for child in set(self.tree.list_children(relay)).difference(report.children):
-                if self._context.roster.get_role(child) is Role.GATEWAY:
+                # A branch that leaves a tree without a coordinator still has a secondary route to it.
+                if self._context.roster.get_role(child) is Role.GATEWAY or self._lacks_command():
                     self.tree.set_former_parent(child, relay)
                 else:
                     self.tree.remove_relay(child)
@@ -403,7 +404,8 @@ class RelayRouter(Router):
         """Return the next hop to a gateway that has left this tree with the relay of `entry`, or 0.
 
         Its uplink has probably returned, and it still has its routes. Only a neighbor is known to be a root,
-        so a more distant gateway gets `entry` after the direct attempt.
+        so a more distant gateway gets `entry` after the direct attempt. So does a relay that has left a tree
+        without a coordinator.
         """
         gateway = self.tree.list_branch(entry.relay)[-1]
         neighbor = self.neighbors.get_neighbor(gateway)
