@@ -31,3 +31,24 @@ Taking the phase from overheard cell frames was rejected: aligned relays transmi
 
 The gap between a short cell frame and the slots is a grant to address 0, so handhelds and the header are unchanged. A grant holds one packet, because a longer one might never fit a step.
 A report has at most 24 links, so the planner assumes that the others are as weak as the weakest.
+
+Late messages at 6,000 an hour with a given plan, in single runs of 700 s on seeds 5001, 5002 and 5003:
+
+| Version | Late |
+| --- | --- |
+| Independent cells | 6.1%, 4.2%, 7.5% |
+| Aligned | 6.6%, 0.6%, 4.5% |
+| Independent, with [the later scheduler](cell-scheduler.md) | 5.9%, not run, 12.4% |
+| Aligned, with that scheduler | 7.7%, 2.8%, 3.6% |
+| **A relay with a waiting request also sends a frame between two steps** | 2.5%, 0.5%, 1.6% |
+
+Alignment alone cut the collisions of short granted slots from 25% to 4%, but hardly the late messages. A leaf lost a quarter of its time between its visit and the next step, and saturated at about 400 messages an hour.
+In the model at 10,000 an hour, the frame between steps took the late share from 1.7% to 0.7%. Sending it always was worse than sending it for a backlog (1.8% against 1.2% at 11,000), and so was one without packets (1.1%).
+
+## With a coordinator's plan
+
+The first such runs had 8% and **88%** late, and the second never left contention. Cells started at a *delivered* load of 2,400 an hour, which one overloaded channel does not reach. A dense district now starts them at 400.
+The planner also inferred common handhelds from every link, which hid the true neighbors, so it now uses only links 2 dB above a relay's median. With both changes, those runs had 5.0% and 3.5% late, and a third had 32%.
+Their traffic begins 900 s before the measurement, and most of those messages belong to the recovery from the first minutes in contention.
+
+**Open:** on the one dense channel, each new report revises the plan on standby, and about half of the relays have not confirmed their share when the load arrives.
