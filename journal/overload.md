@@ -101,6 +101,8 @@ Overloads of a whole hour, and of the default district, were not run.
 
 ## What stands in the way
 
+[A later entry](late-backlog.md) addresses the second and the third of these.
+
 - **The mix changes.** Promise 5 puts coordinators' messages before new upward ones. They were 22% of the crowd's proofs at 2,000/h and 50% at 3,900/h, and each needs a 64-byte proof through the hidden senders.
 - **Nothing favors a new message.** The outbox hands its backlog to the radio as if it were new, so all wait for the same interval until it has drained.
   Packets that are already late need a class of their own, which could take the longer interval of control packets.

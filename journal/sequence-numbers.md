@@ -72,6 +72,18 @@ a quarter and a half were on time on seeds 1101 and 1102. Where three branches m
 
 A relay deep in such a tree that loses its parent can still wait for minutes, because numbers advance by one beacon interval for each idle hop. One waited 7 minutes.
 
+### A central root
+
+To bound the gain, the simulator ranked the gateway nearest the handhelds' centroid first, as the lowest address would be. These are the texts between teams on time in `all-uplinks`, with its 240 texts an hour. Each is one run of 44 to 66 texts, with three coordinators.
+
+| Root | 1101 | 1102 | 1103 | 4001 | 4002 | 4003 | 4004 | Pooled |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| The generator's first gateway | 85% | 81% | 31% | 38% | 88% | 38% | 86% | 64% |
+| The central one | the same | 83% | 92% | 70% | 83% | 73% | 89% | 82% |
+
+A central root removes the worst cases, but misses the target of 90%. Addresses follow the roster's order, so the guide says to list a central gateway first.
+Nodes know no positions, so electing one would need a second election once a root knows its tree. That was not built.
+
 ## Slow recovery after a gateway's return is not routing
 
 On seed 1101 at 4,000 messages/h, both of the gateway's child relays were back within three minutes of its return. Its handhelds still had 40-50% on time for 20 minutes, as before this change. The backlog fills those relays' frames, the two are hidden from each other,

@@ -30,7 +30,9 @@ Treating unacknowledged frames as a lost parent would make congestion a failure.
 **The target is missed where the gateway's loss alone overloads its neighbors.** On seed 3005, handhelds whose other relays were lost or had no uplink kept sending to the gateway, about 100 frames in 5 minutes.
 Treating it as lost after two such frames changed nothing (23% and 51% on seeds 3004 and 3005), so that was dropped.
 In that trace, the orphans' only other way was a link of 3 dB. The gateway had kept raising their [sequence number](../sequence-numbers.md), which a dead one would not, so they needed a newer one from that link.
-Their requests were lost, and they had no uplink for 330 s. With the gateway off, they had one again within 300 s of the fault. A relay could stop taking numbers from a parent that leaves its frames unacknowledged; that is untried.
+Their requests were lost, and they had no uplink for 330 s. With the gateway off, they had one again within 300 s of the fault. A relay now takes no number from a parent that has left two frames unacknowledged.
+With that and [the backlog's waits](../late-backlog.md), seeds 3004 and 3005 have 43% and 60% on time, against 56% and 71% with the gateway off (one run each, of 20 minutes). That is still 11 to 13 points short.
+In the first five minutes, before the silence is evidence, they have 26% and 58% against 45% and 100%, and the overloaded neighbors drain that backlog slowly.
 
 **Test.** `tests/radio/test_estimator.py`.
 
