@@ -25,7 +25,7 @@ A wait is given as a multiple of the message's age: for a text or the newest pos
 | 1.5 and 3 | 71%, 88% | 75% | 87% | |
 | That, and a turn lasts until its attempt starts | 75%, 92% | | 86% | |
 | That, with windows of five | 66%, 86% | | 88% | |
-| That, with 3 and 8 | 81%, 92% | | | |
+| Windows of three again, with 3 and 8 | 81%, 92% | | | |
 | **2 and 6, with one time constant for the decay** | 73% | | 92% | 60%; 1,410 |
 | The decay is 16 times as fast after 15 s without traffic, and an idle relay lowers its admission level | 69%, 85% | | 89% | 54%; 1,420 |
 | **Also, under an admission level, the backlog shares a new message's frame** | 62%, 88% | | 89% | 72%; 1,750 |
@@ -45,7 +45,7 @@ These changed nothing beyond the noise, or lost:
 
 | Change | Result |
 | --- | --- |
-| No admission level | Steady: 75% against 82%. Seed 5012: 97.3% against 97.5%. So admission is not what 0.7.0 lost there. |
+| No admission level | Steady: 75% against 82%. Seed 5012: 97.3% against 97.5%. Neither shows a cost of admission. |
 | The admission level weighs the handhelds' share by its square; by its 0.3rd power | Steady: 81% against 86%; 85% against 92% |
 | The congestion level decays five times as slowly | Steady: 89% against 92%. Seed 5015: 87% against 98%. |
 | Frames of 240 bytes; a relay's gap of 2 s | Return: 48% and 48% against 62% |
@@ -78,11 +78,11 @@ The target of 2 points is met on two of four seeds, and on one of three. The pri
 | Proofs an hour at one, two and five times that load, for an hour, seed 4001 | 1,050; 1,570; 1,070 | 90% of the peak: 68% |
 | Its SOS shown within 120 s | 77 of 81 | 99%: missed; see [windows for emergencies](emergency-windows.md) |
 
-On the tuning seed 1101, `staging` proved all 400 check-ins, 58% of them within 120 s, and distant teams stayed 100% on time. In `positions`, cut to two trees, 48% of the texts were on time, against a target of 99%.
+On the tuning seed 1101, `staging` proved all 400 check-ins within 28 minutes of the last boot, 58% of them within 120 s, and distant teams stayed 100% on time. In `positions`, cut to two trees, 48% of the texts were on time, against a target of 99%.
 
 ## What stands in the way
 
-- **Coordinators' messages can starve all upward ones.** A gateway is full from 1,000 queued bytes, and defers coordinators only from 1,500. At five times a crowd's load, their 1,000 messages an hour kept it full for the whole hour, and almost no routine upward message passed.
+- **Coordinators' messages can starve all upward ones.** A gateway is full from 1,000 queued bytes, and defers coordinators only from 1,500. At five times a crowd's load, their 1,000 messages an hour kept it full for the whole hour, and no routine message to a coordinator was proven in the 43 minutes that were counted.
   That is promise 5 as it is read today, and it is why the goodput falls. Coordinators' own backlogs are not paced either.
 - **A new position never waits,** so positions that exceed the channel still delay texts.
 - **A relay serves its queue in order,** and cannot tell a new message from an old one.
