@@ -122,6 +122,9 @@ class Endpoint:
     def send_message(self, recipient, content, **options):
         return self.messenger.send_message(recipient.identity.address, content, self.network.now_s, **options)
 
+    def get_status(self, now_s):
+        return {}
+
     def find_custody(self, message_id):
         return None
 
