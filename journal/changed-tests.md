@@ -288,7 +288,7 @@ Their author lists these, and nobody else has reviewed them yet. Paths are in `t
 | Test | Change |
 | --- | --- |
 | `test_second_copy.py`, 15 cases | At the same moment, the second copy may be at a peer or in a gateway's store. Five names follow that. `while_it_waits` now drops the store's answers to keep the wait open. |
-| `test_handover.py` | Seven tests run with the store, and again with a failing store and the sender's retention. `each_kind` allows a proof to be replaced. `restarts_of_the_sender` compares the texts in any order. `costs_few_packets` requires none. `earlier_search` sets the clocks back instead of a row. `overlap_without_a_fetch` gives the peer nothing. `ended_sos` also runs with the store intact. |
+| `test_handover.py`, now `test_retention.py` | Seven tests run with the store, and again with a failing store and the sender's retention. `each_kind` allows a proof to be replaced. `restarts_of_the_sender` compares the texts in any order. `costs_few_packets` requires none. `earlier_search` sets the clocks back instead of a row. `overlap_without_a_fetch` gives the peer nothing. `ended_sos` also runs with the store intact. |
 | `test_alert_backup.py`, `test_sos_ends.py` | The next shift also gets ended alerts and acknowledgements, so they compare the active alerts. It gets all 45 alerts of one sender and a whole long text. `cannot_read_a_copy` opens the store's records. |
 | `test_sos_ends.py`: `open_after_its_closure_has_failed[revocation]`, `night_without_power[True]` | **They required that a revoked coordinator's closure hides the SOS of a silent sender.** The first now requires `open` at once, and the second turns that rule off, to test the contact alone. |
 | `test_sos_ends.py`: `end_under_an_earlier_command_key` | It is `end_that_a_revoked_coordinator_has_forged_is_ignored`, with four forgeries, in a store and in a checkpoint. |

@@ -6,6 +6,7 @@ from random import Random
 from unittest.mock import patch
 
 import pytest
+from support.canyon import create_canyon, wait_for_delivery
 from support.command import (
     create_command_district,
     raise_alert,
@@ -15,7 +16,7 @@ from support.command import (
 )
 from support.membership import ignore_revocation, revoke_node
 from support.simulation import call_node
-from support.stream_log import destroy_disk
+from support.stream_log import destroy_disk, stop_nodes
 
 from ridgemesh.core.payloads import COMMAND_ADDRESS
 from ridgemesh.crypto.roster import Roster
@@ -349,3 +350,13 @@ def test_single_copies_outlive_the_disk_of_their_owner_while_no_gateway_can_stor
     rig.simulation.restart_node(rig.day)
     rig.simulation.wait_until(lambda: len(rig.day.list_inbox_contents()) == 2, 600)
     assert len(rig.list_retained_contents()) == 2
+
+
+def test_sender_without_a_route_learns_that_its_message_has_a_single_copy():
+    simulation = create_canyon()
+    hidden = simulation.handhelds[-1]
+    stop_nodes(simulation, *simulation.coordinators[1:])
+    simulation.gateways[0].host.log_flash.is_failing = True
+    message_id = submit_message(hidden, COMMAND_RECIPIENT, "Glove found")
+    wait_for_delivery(simulation, hidden, message_id)
+    assert has_single_copy(hidden.store.get_outbox_message(message_id))
