@@ -9,6 +9,7 @@ from hypothesis import strategies as st
 from support.wire_strategies import address_lists, addresses, advertisements, beacons, four_bytes
 
 from ridgemesh.core.errors import MalformedPacketError
+from ridgemesh.core.protocol import PROTOCOL_VERSION
 from ridgemesh.core.radio_packet import Packet, PacketKind
 from ridgemesh.radio.fragments import split_fragment
 from ridgemesh.radio.wire import addresses as address_codec
@@ -55,8 +56,8 @@ def test_every_address_round_trips_in_compact_form():
 def test_parser_raises_only_malformed_packet_error(name):
     random, accepted_count = Random(1), 0
     for _ in range(3000):
-        # Small values are valid lengths and counts, which lead past the first checks.
-        alphabet = random.choice([range(256), range(4), [0] * 999 + [*range(256)]])
+        # Small values are valid versions, lengths and counts, which lead past the first checks.
+        alphabet = random.choice([range(256), range(PROTOCOL_VERSION + 1), [0] * 999 + [*range(256)]])
         data = random.randbytes(random.randrange(2))
         data += bytes(random.choices(alphabet, k=random.randrange(random.choice([12, 40, 140]))))
         with suppress(MalformedPacketError):
