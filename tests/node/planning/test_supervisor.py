@@ -374,19 +374,20 @@ def test_relay_that_returns_from_a_long_outage_needs_no_revision():
 
 
 @pytest.mark.parametrize("has_restarted", [False, True])
-def test_displaced_relay_returns_only_if_a_restart_explains_its_move(has_restarted):
+def test_displaced_relay_returns_twice_only_if_a_restart_explains_its_move(has_restarted):
     district = create_planned_district(links=[*LINKS[:2], *create_chain("gateway0", "relay1", margin_db=3)])
     district.advance_time(900)
     gateway, parent, child = (district.addresses[name] for name in ("gateway0", "relay0", "relay1"))
-    share = district.shares[child]
-    assert share.parent == parent
     if has_restarted:
         del district.shares[parent]
         district.send_report(parent)
-    district.adopters[child] = gateway
-    district.send_report(child)
-    district.advance_time(60)
-    assert district.shares[child].version != share.version
+    for _ in range(2):
+        share = district.shares[child]
+        assert share.parent == parent
+        district.adopters[child] = gateway
+        district.send_report(child)
+        district.advance_time(150)
+        assert district.shares[child].version != share.version
     assert district.shares[child].parent == (parent if has_restarted else gateway)
 
 

@@ -41,6 +41,12 @@ class _Sighting(NamedTuple):
     seen_s: float
 
 
+class _Departure(NamedTuple):
+    version: int  # Of the share whose parent the relay has left.
+    seen_s: float
+    previous_s: float  # When it had left the same parent under an earlier share.
+
+
 class SurveyTable:
     """It is in memory only. A coordinator that starts requests the reports again."""
 
@@ -50,7 +56,7 @@ class SurveyTable:
         self._trees: dict[int, tuple[TreeReport, float]] = {}  # By gateway, with the time of arrival.
         self._sightings: dict[int, _Sighting] = {}  # By relay.
         self._returned_s: dict[int, float] = {}  # From a restart, an absence or an outage of the uplink.
-        self._abandoned_s: dict[tuple[int, int], float] = {}  # By child and planned parent.
+        self._departures: dict[tuple[int, int], _Departure] = {}  # By child and planned parent.
         self._surge_count, self._updated_s = 0.0, -math.inf
         self._message_counts: dict[int, float] = {}  # By relay. Both decay from `_updated_s`.
 
@@ -154,14 +160,19 @@ class SurveyTable:
             share, report = shares[relay], self.links[relay]
             if share.version == report.version and share.parent and report.is_displaced:
                 displaced.add(relay)
-                self._abandoned_s[relay, share.parent] = now_s
+                last = self._departures.get((relay, share.parent), _Departure(0, -math.inf, -math.inf))
+                previous_s = last.previous_s if last.version == share.version else last.seen_s
+                self._departures[relay, share.parent] = _Departure(share.version, now_s, previous_s)
         return displaced
 
     def _is_link_suspect(self, child: int, parent: int, now_s: float) -> bool:
-        """Return whether `child` has left `parent` lately, and no outage of either explains it."""
-        abandoned_s = self._abandoned_s.get((child, parent), -math.inf)
+        """Return whether `child` has left `parent` twice lately, and no outage of either explains it.
+
+        Fading or a busy parent can cause one departure, and the next best link is often much worse.
+        """
+        _, seen_s, previous_s = self._departures[child, parent]
         returned_s = max(self._returned_s.get(relay, -math.inf) for relay in (child, parent))
-        return now_s < abandoned_s + _SUSPICION_S and returned_s < abandoned_s - _RECOVERY_S
+        return max(seen_s - previous_s, now_s - seen_s) < _SUSPICION_S and returned_s < seen_s - _RECOVERY_S
 
     def create_survey(self, now_s: float) -> Survey:
         """Omit the relays that have not reported their links."""
@@ -187,7 +198,7 @@ class SurveyTable:
             handheld_levels_db=estimate_handheld_levels(density.select_nearby_links(levels_db), sizes),
             measurements=measurements if self.has_cells(now_s) else None,
             failed_links=frozenset(
-                frozenset(ends) for ends in self._abandoned_s if self._is_link_suspect(*ends, now_s)
+                frozenset(ends) for ends in self._departures if self._is_link_suspect(*ends, now_s)
             ),
         )
 

@@ -297,9 +297,7 @@ class RelayCellAccess(SwitchingAccess):
         router, visitor = self._station.router, self._schedule.visitor
         if router.has_uplink:
             self._uplink_timeout_s = now_s + _UPLINK_TIMEOUT_S
-        if (
-            visitor.parent and router.has_own_uplink
-        ):  # It becomes a root, and keeps its cell and its children.
+        if visitor.parent and router.has_own_uplink:  # It becomes a root, with its cell and its children.
             plan = self._get_due_plan() or RelayPlan(0, 0, self._schedule.frequency, _UNPLANNED_PERIOD_S)
             self._start_plan(plan, now_s, now_s)
         elif visitor.has_lost_parent and not visitor.has_been_polled and self._search_frequencies:
