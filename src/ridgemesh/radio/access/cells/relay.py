@@ -255,10 +255,10 @@ class RelayCellAccess(SwitchingAccess):
         super()._start_search(now_s)
 
     def _improvise_plan(self, parent: int, header: CellHeader | CellAnnouncement) -> RelayPlan:
-        """Return a plan of version 0, on a frequency that no neighbor is known to have."""
+        """Return a plan of version 0, on a frequency that neither contention nor a known neighbor uses."""
         context, mask = self._parts.context, self._heard_frequency_mask
         frequencies = [
-            index for index in range(context.parameters.frequency_count) if index != header.frequency
+            index for index in range(1, context.parameters.frequency_count) if index != header.frequency
         ]
         frequency = context.random.choice(
             [index for index in frequencies if not mask >> index & 1] or frequencies
@@ -301,7 +301,7 @@ class RelayCellAccess(SwitchingAccess):
             plan = self._get_due_plan() or RelayPlan(0, 0, self._schedule.frequency, _UNPLANNED_PERIOD_S)
             self._start_plan(plan, now_s, now_s)
         elif visitor.has_lost_parent and not visitor.has_been_polled and self._search_frequencies:
-            self._failed_parent = visitor.parent
+            self._failed_parent, self._search_start_s = visitor.parent, now_s
             self._set_parent(0, now_s)
             self._continue_search(now_s)
         elif visitor.has_lost_parent or now_s >= self._uplink_timeout_s:

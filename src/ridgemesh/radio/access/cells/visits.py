@@ -29,7 +29,8 @@ _QUOTA_GAIN, _QUOTA_BYTES_MIN = 1.1, 100  # Times the bytes that the last visit 
 _QUOTA_VISIT_COUNT = 2
 _STAY_EXCHANGE_COUNT = 3
 _UPDATE_BYTES = 60  # The time of a request for an update, with its preamble.
-_JOIN_TIMEOUT_S = 30.0
+# While the parent is audible, a join allows for several lost requests, and then a period until the poll.
+_JOIN_TIMEOUT_S, _HEARD_JOIN_TIMEOUT_S = 30.0, 60.0
 _GAP_WEIGHT = 4  # A request to join follows the window as often as it takes one of so many slots.
 _POLL_WAIT_MIN_S = 0.6  # A window that leaves less of the visit shows that no poll will follow.
 
@@ -57,7 +58,7 @@ class Visitor:
         self._is_joining, self._join_s, self._poll, self.is_visiting = False, math.inf, None, False
         self.parent, self.frequency = plan.parent, plan.parent_frequency
         self.miss_count, self.needs_beacon, self._station.quota_bytes = 0, True, math.inf
-        self._silent_count = 0
+        self._silent_count = _SILENT_COUNT_MAX - _MISS_COUNT_MAX
         if not is_kept:
             self.due_s = origin_s + (plan.appointment.offset_s if plan.appointment else 0)
             self._polled_s, self._station.period_s = -math.inf, plan.period_s
@@ -105,9 +106,10 @@ class Visitor:
         self._station.modem.change_frequency(self.frequency, now_s)
 
     def record_parent_frame(self, margin_db: float | None) -> None:
-        """Fading alone can silence a weak link for several visits."""
+        """Fading can silence a weak link for several visits, and a parent that is no root can be away."""
         is_strong = margin_db is not None and margin_db >= _STRONG_MARGIN_DB
-        self._silent_count = 0 if is_strong else _SILENT_COUNT_MAX - _MISS_COUNT_MAX
+        is_reliable = is_strong and self._station.router.root == self.parent
+        self._silent_count = 0 if is_reliable else _SILENT_COUNT_MAX - _MISS_COUNT_MAX
 
     def receive_cell_frame(self, header: CellHeader, now_s: float) -> None:
         timing = self._station.timing
@@ -117,6 +119,9 @@ class Visitor:
             self._is_joining, self.needs_beacon, self._end_s = True, True, now_s + _JOIN_TIMEOUT_S
         if self._is_joining:
             context = self._station.context
+            self._end_s = min(
+                now_s + _JOIN_TIMEOUT_S, max(self._end_s, self._started_s + _HEARD_JOIN_TIMEOUT_S)
+            )
             # A request that waits for the end of the parent's next frame precedes every answer to that frame,
             # and so passes even if the handhelds' slots all collide.
             index = context.random.randrange(header.slot_count + _GAP_WEIGHT)
