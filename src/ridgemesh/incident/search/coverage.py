@@ -22,7 +22,6 @@ SAMPLE_COUNT = 4000
 SWEEP_SPEED_MAX_M_PER_S = 3.0  # Nobody searches from a faster vehicle or an aircraft.
 
 _CANDIDATE_COUNT_MAX = 500_000
-_AXES = np.array([1, 1j])
 # The multiples of these fill a square evenly, and align with no pattern of parallel tracks.
 _SAMPLE_STEPS = np.array([0.7548776662466927, 0.5698402909980532])
 
@@ -40,7 +39,8 @@ class _Segment:
         figure, self._plane = project_geometry(shape.geometry)
         self._radius_m = shape.width_m / 2
         self._size = figure.area, figure.length * (shape.geometry.dimension is Dimension.LINE)
-        self._samples = _create_samples(figure)
+        samples = _create_samples(figure)
+        self._samples = samples[np.argsort(samples[:, 0])]  # From west to east.
         self._hours_s = np.full(len(self._samples), -math.inf)
         corners = np.reshape(figure.bounds, (2, 2)) + np.array([[-1], [1]]) * self._radius_m
         self.bounds = (self._plane.unproject_points(corners) * UNITS_PER_DEGREE).flatten().tolist()
@@ -53,15 +53,24 @@ class _Segment:
             lengths_m <= SWEEP_SPEED_MAX_M_PER_S * np.maximum(intervals_s, 5)
         )
         is_swept &= (lengths_m > 0) & (rows[:-1, 0] < HOUR_S)
-        starts, steps = points[:-1][is_swept], np.diff(points, axis=0)[is_swept]
-        lower, upper = points.min(axis=0) - self._radius_m, points.max(axis=0) + self._radius_m
-        is_inside = np.all((lower <= self._samples) & (self._samples <= upper), axis=1)
-        indexes = np.flatnonzero(is_inside & (self._hours_s < chunk.start_s))
-        # With complex coordinates, the real part of the quotient is the projection on each step.
-        offsets = (self._samples[indexes] @ _AXES)[:, None] - starts @ _AXES
-        shares = np.clip((offsets / (steps @ _AXES)).real, 0, 1)
-        is_near = np.abs(offsets - shares * (steps @ _AXES)) <= self._radius_m
-        self._hours_s[indexes[is_near.any(axis=1)]] = chunk.start_s
+        ends = np.stack([points[:-1], points[1:]])[:, is_swept]
+        indexes, step_indexes = self._list_candidates(ends)
+        # With complex coordinates, the real part of the quotient is the projection on the step.
+        starts, stops = _convert_to_complex(ends)[:, step_indexes]
+        offsets, steps = _convert_to_complex(self._samples[indexes]) - starts, stops - starts
+        indexes = indexes[np.abs(offsets - np.clip((offsets / steps).real, 0, 1) * steps) <= self._radius_m]
+        self._hours_s[indexes] = np.maximum(self._hours_s[indexes], chunk.start_s)
+
+    def _list_candidates(self, ends: Any) -> tuple[Any, Any]:
+        """Return the indexes of the samples in each step's bounding box, and the index of that step."""
+        lower, upper = ends.min(axis=0) - self._radius_m, ends.max(axis=0) + self._radius_m
+        xs, ys = self._samples.T
+        starts = np.searchsorted(xs, lower[:, 0])
+        counts = np.searchsorted(xs, upper[:, 0], "right") - starts
+        step_indexes = np.repeat(np.arange(len(counts)), counts)
+        indexes = np.arange(counts.sum()) + np.repeat(starts + counts - np.cumsum(counts), counts)
+        is_inside = (lower[step_indexes, 1] <= ys[indexes]) & (ys[indexes] <= upper[step_indexes, 1])
+        return indexes[is_inside], step_indexes[is_inside]
 
     def measure_coverage(self, since_s: float) -> SegmentCoverage:
         return SegmentCoverage(float(np.mean(self._hours_s + HOUR_S > since_s)), *self._size)
@@ -118,6 +127,10 @@ class CoverageMeter:
             lats, lons = chunk.values[1::3], chunk.values[2::3]
             bounds = self._bounds[key] = chunk.version, min(lons), min(lats), max(lons), max(lats)
         return bounds
+
+
+def _convert_to_complex(points: Any) -> Any:
+    return points[..., 0] + 1j * points[..., 1]
 
 
 def _create_samples(figure: Any) -> Any:
