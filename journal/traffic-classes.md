@@ -15,7 +15,7 @@
 | --- | --- | --- |
 | Order | One gate in the link layer releases one bulk packet at a time, which then competes as a routine one. Neither access mode knows the class. | A lowest rank: it is needed in three schedulers, starves under a permanent backlog, and does not yield to *other* nodes' packets. |
 | A relay without room | It acknowledges and drops the packet, and the source repeats it. | A refusal, after which the previous hop retries up to 20 times and counts the link as failing |
-| Queue space | At most 1,000 bytes, evicted for any other packet | Only the room that retained proofs leave: a busy gateway has none. |
+| Queue space | At most six packets, admitted while the queue is half empty. Others evict them, except a downward one before its first transmission. | Only the room that retained proofs leave: a busy gateway has none. Evicting any, as at first: that broke P5 for the parts of a photo, which the gateway had admitted. |
 
 `benchmarks/bulk_class.py` lets some handhelds offer a 120-byte packet every 10 s. All runs are simulated, with `--field`, once each on tuning seeds.
 The first version paced from 20% to 50% of channel use, with at most 60 s between a handheld's packets. I expected that to be nearly free. With 12 relays, 180 handhelds, 1,000 messages an hour and ten uploaders on one frequency:
@@ -35,7 +35,7 @@ Order within a queue matters little there: the long frames collide with other no
 | **8%, 25%; 120 s** | 4.4, 2.9; 22, 17 s | 11, 10 | 20.4, 17.7; 39, 34 s | 7, 9 |
 | 3%, 20%; 120 s | 3.8, 2.9; 21, 11 s | 7, 6 | | |
 
-The chosen setting had no more late messages than the runs without uploads, and adds about a second to the median. So bulk costs other packets no bytes and no queue space, but some airtime.
+The chosen setting had no more late messages than the runs without uploads, and adds about a second to the median. So bulk costs other packets no bytes, but some airtime, and on the way down up to 950 bytes of a queue.
 It is slow: under load a handheld uploads about 1 to 2 bytes a second, so 10 kB take hours. The floor is for each node, so many uploaders in one cell still add up.
 
 ## The link layer and outsiders' payloads

@@ -248,7 +248,7 @@ class Gateway(HubClient):
     def cancel_packet(self, packet):
         self.radio_packets.remove(packet)
 
-    def list_waiting_packets(self, destination=0):
+    def list_waiting_packets(self, destination=0, includes_bulk=False):
         return list(self.radio_packets) if self.is_queue_stalled else self.list_proofs()
 
     def list_proofs(self):

@@ -44,7 +44,7 @@ class RadioPort(Protocol):
 
     def replace_packet(self, old_packet: Packet, new_packet: Packet, now_s: float) -> bool: ...
 
-    def list_waiting_packets(self, destination: int = 0) -> list[Packet]:
+    def list_waiting_packets(self, destination: int = 0, includes_bulk: bool = False) -> list[Packet]:
         """Return the queued downward packets that have never been transmitted.
 
         For a `destination` with a working route, omit those without one.

@@ -75,12 +75,14 @@ class GatewayNetwork(RelayNetwork):
             self._forwarder.is_stalled_or_outsider
         )
 
-    def list_waiting_packets(self, destination: int = 0) -> list[Packet]:
+    def list_waiting_packets(self, destination: int = 0, includes_bulk: bool = False) -> list[Packet]:
         """Return the downward packets and fragments that have not been transmitted since they arrived.
 
-        Omit bulk packets. For a `destination` with a working route, omit those without one.
+        For a `destination` with a working route, omit those without one.
         """
-        entries = [entry for entry in self._link.queue.list_entries() if entry.is_backlog]
+        entries = [
+            e for e in self._link.queue.list_entries() if e.is_backlog or (includes_bulk and e.is_bulk)
+        ]
         if destination and (route := self.list_route(destination)[1:]) and not self._link.is_silent(route[0]):
             entries = [entry for entry in entries if not self._link.is_stalled(entry)]
         return [self._link.queue.read_packet(entry) for entry in entries if entry.is_unsent_downward]

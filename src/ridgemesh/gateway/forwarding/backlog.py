@@ -111,7 +111,7 @@ class RadioBacklog:
             self._refusal_count += 1
 
     def get_status(self) -> dict[str, Any]:
-        packets = self._attachments.radio.list_waiting_packets()
+        packets = self._attachments.radio.list_waiting_packets(includes_bulk=True)
         return {
             "waiting_handhelds": sorted(
                 {address for packet in packets for address in list_recipients(packet)}

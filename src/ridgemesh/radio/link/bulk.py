@@ -11,7 +11,9 @@ from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.context import RadioContext
 from ridgemesh.radio.link.queue import QueueEntry, compute_age_s
 
-BULK_BYTES_MAX = 1000  # Of a queue, with the entries' headers. The longest packet takes about 740.
+# In a queue; the longest packet has five fragments. The retries of those ahead expire within 300 s, so a
+# relay transmits each within 480 s.
+BULK_COUNT_MAX = 6
 
 # The longest frame with one packet lasts 1.2 s, so bulk takes 4% of a saturated relay's time.
 _RELAY_INTERVAL_MAX_S = 30.0

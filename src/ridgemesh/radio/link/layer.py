@@ -23,7 +23,7 @@ from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.broadcast import is_broadcast_part
 from ridgemesh.radio.context import RadioContext
 from ridgemesh.radio.fragments import get_whole_kind
-from ridgemesh.radio.link.bulk import BULK_BYTES_MAX, compute_bulk_due_s
+from ridgemesh.radio.link.bulk import BULK_COUNT_MAX, compute_bulk_due_s
 from ridgemesh.radio.link.feedback import ACK_LIFETIME_S, INDICATION_COPY_COUNT, Feedback, create_indication
 from ridgemesh.radio.link.queue import (
     AWAITS_PROOF_FLAG,
@@ -209,12 +209,15 @@ class LinkLayer:
         elif hops[0].packet.kind in (PacketKind.PROOF, PacketKind.OUTSIDER_PROOF, PacketKind.ROUTING):
             share = _PROOF_SHARE
         packets = [hop.packet for hop in hops]
-        if packets[0].is_bulk and self.queue.measure_bulk_bytes(packets) > BULK_BYTES_MAX:
-            return False
+        if packets[0].is_bulk:
+            share = _UPWARD_SHARE
+            if sum(entry.is_bulk for entry in self.queue.list_entries()) + len(packets) > BULK_COUNT_MAX:
+                return False
         while not self.queue.has_capacity(packets, share):
             evicted_entries = self.list_entries(EntryState.RETAINED)[:1]
             if not (evicted_entries or packets[0].is_bulk):
-                evicted_entries = [entry for entry in self.queue.list_entries() if entry.is_bulk][-1:]
+                entries = self.queue.list_entries()
+                evicted_entries = [e for e in entries if e.is_bulk and not e.is_unsent_downward][-1:]
             if not evicted_entries:
                 return False
             self.queue.remove_entries(evicted_entries)
@@ -536,8 +539,8 @@ class LinkLayer:
         self.remove_entries(expired_entries + self._fail_entries(lost_entries, False, now_s), now_s)
 
     def _get_expiry_s(self, entry: QueueEntry, now_s: float) -> float:
-        """A packet that was admitted for the way down is transmitted at least once, unless it is bulk."""
-        if entry.is_unsent_downward and not entry.is_bulk:
+        """A packet that was admitted for the way down is transmitted at least once."""
+        if entry.is_unsent_downward:
             return math.inf
         return now_s + self._lifetime_s - compute_age_s(entry.queued_stamp, now_s)
 

@@ -140,11 +140,6 @@ class PacketQueue:
         size_bytes = sum(_HEADER.size + len(packet.payload) for packet in packets)
         return self.used_bytes + size_bytes <= self._region.limit_bytes * capacity_share
 
-    def measure_bulk_bytes(self, new_packets: Iterable[Packet]) -> int:
-        """Return the bytes of the queued bulk packets together with `new_packets`."""
-        sizes = [entry.payload_bytes for entry in self.list_entries() if entry.is_bulk]
-        return sum(_HEADER.size + size for size in [*sizes, *(len(new.payload) for new in new_packets)])
-
     def measure_backlog_bytes(self, is_excluded: Callable[[QueueEntry], bool]) -> int:
         entries = (entry for entry in self.list_entries() if entry.is_backlog)
         return sum(_HEADER.size + entry.payload_bytes for entry in entries if not is_excluded(entry))
