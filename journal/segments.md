@@ -30,8 +30,15 @@ The briefing is for everyone, so it is broadcast, in parts of at most 140 bytes.
 ## Coverage
 
 The swept share counts sample points of a segment that lie within half the sweep width of a track. The union of buffered lines would be exact, but a day of 600 tracks has 1.7 million fixes.
-The points are arrays of coordinates: as geometries in a spatial index, 150 segments brought a node to 296 MiB.
+The points are arrays of coordinates: as geometries in a spatial index, 150 segments brought a node to 296 MiB, against 145 MiB.
+A first version with arrays compared every step with every point, and took 65 s instead of 13 s. The points are now sorted from west to east.
 Steps across a gap or faster than 3 m/s do not count, so a drive or a lost fix sweeps nothing. No probability of detection is derived: it needs a measured sweep width for the terrain, which the program does not have.
+
+## Photos
+
+Simulated beside 600 tracks and 1,500 texts an hour on one frequency, seeds 4001 and 4003: ten photos at once cost the texts 0.8 and 1.7 points, against a target of one. One of the ten was complete after 22 minutes.
+
+The checker of P5 reports waiting parts as dropped, because a bulk packet counts toward no backlog. On seed 4001, all 202 that it judged so were bulk, and 183 of them were transmitted later. It was left unchanged, since no scenario sends a photo.
 
 ## Import
 

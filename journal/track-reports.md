@@ -36,6 +36,7 @@ Simulated with `benchmarks/tracks.py --duration 1200`: 600 handhelds, 1,500 text
 | 8 | Not slowed in a cell | 99.8% | 99.96% |
 
 No setting met both targets on one frequency, and the texts were given precedence. The default is 180 s, and 600 s from a busy share of 0.14. In a cell, only a level above 4 slows it.
+On the unseen seeds 4001 to 4003, that gives 47 to 51% on one frequency and at least 99.8% on eight, with at least 99.2% of texts on time. Beside 6,000 texts an hour on eight, it costs them 0.9 points against 600 s.
 The bulk class was rejected: it cost 11 points of fresh positions, and still left texts late.
 
 The study's model reached 94% on one frequency, with implicit proof ids, held proofs, lower transmit power, and teammates that report together in a phase that the gateways assign. The phases were not built, and are the next step.
@@ -45,7 +46,7 @@ The study's model reached 94% on one frequency, with implicit proof ids, held pr
 An open map fetched every position, member and team after each message. With 6,000 members and 11 messages a second, that took 41% of a core.
 It now fetches positions and track chunks after a cursor, and waits 30 times as long as a refresh took before the next routine one. An SOS or a user's action still refreshes at once. It takes under 2%.
 
-The node indexes tracks at the first request, and not at its start, so that a coordinator without a console pays nothing. The first map after a start therefore needs about 15 s to draw a day of 600 tracks.
+The node indexes tracks at the first request, and not at its start, so that a coordinator without a console pays nothing. The first map after a start therefore needs 15 to 26 s to draw a day of 600 tracks.
 
 ## What went wrong
 
