@@ -41,3 +41,19 @@ Quarter district, seed 3001, 10,000/h on eight frequencies. Each row is one run,
 | The middle handheld serves a visitor first | 81% | 100% |
 
 I had guessed that a cell's frequency would be idle half of the time at the rim. It is not: the rim hears its relay, the slots and other cells, and the canyon can sense none of them.
+
+## Why it is off
+
+It was on by default from dfd1668f, after the test suite and districts without dead zones or overload had passed. Larger runs then showed the following.
+
+| Run | With custody | Without |
+| --- | --- | --- |
+| Cold start in cells at 10,000/h, seeds 5010 and 4107 | 67% on time after 20 minutes, with about 35 handhelds still searching. One proof of a bundle was dropped (P5). | All 600 are in cells by 1,100 s. |
+| `--dense --frequencies 16 --load 6000`, seed 4001, after collapsed contention | 540 kB of bundles between handhelds in 1,020 s, against 97 kB of messages and proofs. One proof of a bundle was dropped (P5). | Not run |
+| A run on real processes | It collapsed too. The cause was not isolated. | |
+| `canyons`, full district, seed 4011 | 167 of 1,077 messages of members in coverage were late. | None |
+| A duty cycle of 1%, seed 6001 | Four P5 violations | None |
+
+My mistake was to take "no route" for "no relay in range". A handheld that loses its cell to congestion also probes and copies, on every frequency, and so makes others lose theirs. I had measured capacity only on one frequency, and had tuned only on quarter districts.
+
+At 1%, one gateway spent its airtime on five transmissions of one proof of 103 bytes, while an admitted reply waited for 600 s. Custody stays off under a duty cycle below 10% even with the switch.

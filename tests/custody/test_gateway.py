@@ -8,6 +8,8 @@ from ridgemesh.custody.coordinator import CoordinatorCustody
 from ridgemesh.custody.gateway import GatewayCustody
 from ridgemesh.custody.wire import CustodyStatus, Reach
 
+pytestmark = pytest.mark.usefixtures("enable_custody")
+
 
 def create_district(gateway_count):
     return create_simulation(gateway_count=gateway_count, backbone={"announces_per_s": 0})

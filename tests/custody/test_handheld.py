@@ -21,6 +21,8 @@ from ridgemesh.custody.ports import MessageClass
 from ridgemesh.custody.store import MEMBER_QUOTA
 from ridgemesh.custody.wire import CustodyStatus, Receipt
 
+pytestmark = pytest.mark.usefixtures("enable_custody")
+
 
 @pytest.mark.parametrize("chain_length", [1, 2])
 def test_messages_pass_in_both_directions(chain_length):

@@ -10,8 +10,7 @@ from ridgemesh.node.context import NodeContext
 
 def create_node(context: NodeContext, now_s: float) -> Node:
     """Boot a node. It may call its ports before this function returns."""
-    # Custody is off under a duty cycle below 10%: with it, a district at 1% broke P5, for a reason that is
-    # not known yet (journal/dead-zones.md). It would forward an SOS there too, so remove this once it is.
+    # Under a duty cycle below 10%, a gateway's bundles take the airtime of replies that it has admitted (P5).
     if not context.radio_parameters.allows_overtaking:
         context = replace(context, custody_flash=None)
     if isinstance(context.roster, CertifiedRoster):

@@ -5,7 +5,7 @@ from support.canyon import submit_message, wait_for_delivery
 from support.certificates import CertifiedDistrict
 from support.simulation import create_chain
 
-pytestmark = pytest.mark.slow
+pytestmark = [pytest.mark.slow, pytest.mark.usefixtures("enable_custody")]
 
 DISTANT, FORWARDER, HIDDEN = "handheld9", "handheld0", "handheld1"
 LINKS = [[*link[:3], 0] for link in create_chain(DISTANT, "gateway0", "relay0", FORWARDER, HIDDEN)]
