@@ -1,6 +1,7 @@
 # Planning cells
 
 [Cells](study-scheduled-cells.md) carry 3,600 messages an hour with random frequencies and 15,100 with a plan, so the plan is as important as the protocol. The study's model computed it once, from a survey that cost nothing.
+[Cells by default](cells-by-default.md) later replaced the start and the revisions below, and removed `--plan-cells`.
 The product must learn the survey over the air, choose a planner, deliver the plan while contention is overloaded, and follow failures. [The manual](../docs/internals/cell-planning.md) has the result.
 
 *Model* figures are from `benchmarks/studies/scheduled_cells` with 8 frequencies, on the tuning seeds 825-848. Its design `realistic` has the audit's slow hosts, longer headers and poorer survey.
