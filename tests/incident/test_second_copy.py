@@ -421,3 +421,13 @@ def test_first_order_does_not_wait_long_for_a_gateway_that_is_off(is_peer_online
     order_id = submit_message(base, simulation.handhelds[0].address, "Return")
     simulation.wait_until(lambda: not base.node.replica.commits.list_pending_keys(), timeout_s)
     assert has_second_copy(simulation, base, order_id) == is_peer_online
+
+
+@pytest.mark.parametrize("duration_s", [2, 12])
+def test_order_waits_for_a_gateway_that_stalls(duration_s):
+    simulation = create_command_district(1)
+    (base,), (gateway,) = simulation.coordinators, simulation.gateways
+    simulation.apply_event("pause", node=gateway.name, duration_s=duration_s)
+    order_id = submit_message(base, simulation.handhelds[0].address, "Return")
+    simulation.wait_until(lambda: not base.node.replica.commits.list_pending_keys(), 30)
+    assert has_second_copy(simulation, base, order_id)

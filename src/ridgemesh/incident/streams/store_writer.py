@@ -17,6 +17,7 @@ COPY_COUNT = 2
 
 _PART_COUNT_MAX = 8  # In one batch, unless its only record is longer. A gateway syncs its flash for each.
 _BATCH_ENTRY_COUNT_MAX = 48
+_TIMEOUT_COUNT_MAX = 4  # About 20 s on a fast uplink, for a gateway that has ever answered.
 _RESERVATION_S = 10.0  # A proof that the radio defers for longer no longer counts on carrying its record.
 
 
@@ -56,9 +57,11 @@ class StoreWriter:
 
     @property
     def may_store(self) -> bool:
-        """Whether any gateway has neither refused nor left its last request unanswered."""
-        stores = self._reader.stores.values()
-        return self._sealer.has_key and any(s.can_store and not s.link.timeout_count for s in stores)
+        """Whether any gateway has neither refused nor fallen silent. One timeout may be a mere stall."""
+        return self._sealer.has_key and any(
+            store.can_store and store.link.timeout_count < (_TIMEOUT_COUNT_MAX if store.summary else 1)
+            for store in self._reader.stores.values()
+        )
 
     @property
     def is_refused(self) -> bool:
