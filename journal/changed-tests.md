@@ -298,3 +298,4 @@ Their author lists these, and nobody else has reviewed them yet. Paths are in `t
 | `test_single_outcome.py`: `just_connected` | No round trip is stored any longer. |
 | `gateway/test_delivery.py`: `each_copy_of_a_message_for_command` | The rig's coordinators no longer compete, so the count of proofs moved to `emergency_gets_one_proof_on_the_radio`, with real coordinators. |
 | `gateway/test_outsider_replies.py`: `equal_size_to_a_moved_handheld` | The rig draws its members from the same seed as the stranger, which one more draw made equal to the handheld. The stranger has its own generator. |
+| `test_sos_state.py`, `test_returning_feed.py`, `node/test_send_queue.py` | Only their calls changed: a cancellation is signed, `handle_uplink_ready` takes an argument, and the send queue takes the uplink. |

@@ -179,6 +179,8 @@ A third of it is the pairing that verifies each order's proof. Trusting the auth
 - **A copy used up the sender's rejection.** A coordinator that could not decrypt it dropped that reply, and the rate limit then withheld the next.
 - **An upgrade numbered the history once for each coordinator,** because all started together. They now take turns.
 - **A refilled author kept a recipient's version** of its own message, with no expiry. The reception entries had hidden that.
+- **One timeout of about 1 s ended a request's wait** for a gateway that had only stalled. A gateway that has answered now gets four timeouts.
+- **An SOS took over 15 s if all its owners were off.** Its third attempt now goes to every coordinator.
 
 ## Remaining work
 
