@@ -92,6 +92,8 @@ class AdmissionRun:
         self._returning = [f"returning{index}" for index in range(RETURNING_COUNT * arguments.history)]
         scenario = parse_scenario(create_document(arguments, self._volunteers + self._returning))
         certified_names = self._volunteers * (arguments.mode != "founders") + self._returning[::2]
+        if arguments.certified:
+            certified_names += scenario.get_names(Role.HANDHELD)[: arguments.handhelds]
         self._simulator = Simulator(scenario, certified_names=certified_names)
         self._issuer = create_issuer(self._simulator.district)
         self._coordinator = scenario.get_names(Role.COORDINATOR)[0]
@@ -108,6 +110,8 @@ class AdmissionRun:
         scenario, scheduler = simulator.scenario, simulator.scheduler
         for name in self._volunteers + self._returning:
             simulator.runner.start_fault("crash", name)
+        if arguments.certified:
+            self._publish_changes()
         if arguments.history:
             scheduler.run_until(300)
             self._revoke_new_members(500 - len(self._volunteers), 10)
@@ -225,6 +229,9 @@ if __name__ == "__main__":
     parser.add_argument("--volunteers", type=int, default=200)
     parser.add_argument("--window", type=int, default=1200, help="seconds in which all volunteers start")
     parser.add_argument("--revoke", action="store_true", help="revoke a member in the middle of the window")
+    parser.add_argument(
+        "--certified", action="store_true", help="no handheld is a founder; all are published"
+    )
     parser.add_argument(
         "--history",
         action="store_true",

@@ -52,33 +52,15 @@ A node saves and proves a type that it does not know, and reads it after an upgr
 | 2 | A track report, with many fixes |
 | 3 | A handheld's request for the briefing and shapes that it lacks. It was reserved for a track's cumulative proof, which [needs no type](track-reports.md). |
 | 4, 5 | The request for part of a blob, by hash and offset; that part. Both are bulk. Records name a photo by its hash. |
-| 6 | A signed command for a relay, or its result |
+| 6 | Reserved for a relay's command, which became a HEALTH packet instead: a relay has no mailbox. |
 
 ## Certificates
 
-The authority, or a delegate, signs one certificate for each member under the domain `ridgemesh certificate 1`.
-
-| Bytes | Field |
-| --- | --- |
-| 1 | Format |
-| 1 | Role, and flags: guest, delegate, has a proof key |
-| 2 | Short address |
-| 2 | Issuer: 0 for the authority, or the delegate's short address |
-| 4 | Serial: the number of the newest statement that the issuer knew |
-| 4 | Expiry in Unix seconds, or 0 |
-| 64, 96 | Public key; BLS proof key |
-| 2 + n | Call sign and team, each with a length. A person's name and phone number are never in it. |
-| 8 | Only for a delegate: the first and the last short address that it may issue, and the longest lifetime |
-| 64 | Signature |
-
-That is about 250 bytes, or 2.2 s on a hop, so certificates cross the radio only on request, between two handhelds. Gateways and coordinators exchange them on the backbone.
-**A relay needs none:** the district key authenticates a frame, and the block of a short address gives its role. Addresses of existing rosters keep their roles from the roster that is already on disk.
-
-The *statement* is signed under `ridgemesh statement 1`, and only the newest matters. Its first page has the number (4), the key epoch (2), the generation (2) and public key (32) of `command`, the count of revocations (2),
-the hash of the next page (16) and the signature. Each further page has revocations and the hash of its successor, newest revocations first, so every page is verified and used on arrival.
-A revocation is a short address (2) and a statement number (4). It voids that address's certificates with a lower serial, which lets the address be issued again. A revoked delegate's certificates are void with it.
+[certificates.md](certificates.md) says how the layouts that were first planned here changed, and `docs/internals/certificates.md` has the result.
 
 ## Bundles
+
+The built layout differs: 8 bytes of the id, an Ed25519 proof and no copy field. [Dead zones](dead-zones.md) has the reasons.
 
 | Bytes | Field |
 | --- | --- |

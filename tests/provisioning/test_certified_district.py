@@ -108,7 +108,12 @@ def test_refused_command_changes_nothing(district, command_line, expected_messag
     assert read_tree() == expected_files
 
 
-def test_guests_need_certificates(nodes_directory, monkeypatch):
+@pytest.fixture
+def without_certificates(monkeypatch):
+    monkeypatch.delenv("RIDGEMESH_CERTIFICATES", raising=False)
+
+
+def test_guests_need_certificates(without_certificates, nodes_directory):
     for command_line in "district delegate d base", "guest list -n d/nodes/base":
         assert "RIDGEMESH_CERTIFICATES=1" in run_line(command_line, expected_status=2)
 
