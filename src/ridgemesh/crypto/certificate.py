@@ -148,7 +148,8 @@ def _parse_fields(data: bytes) -> Certificate:
         fields.append(data[offset : offset + size_bytes])
         offset += size_bytes
     if not len(data) == offset + SIGNATURE_BYTES <= CERTIFICATE_BYTES_MAX:
-        raise ValueError(f"size is {len(data)} bytes, expected {offset + SIGNATURE_BYTES}")
+        expected_bytes = offset + SIGNATURE_BYTES
+        raise ValueError(f"size is {len(data)} bytes, with {expected_bytes=} and {CERTIFICATE_BYTES_MAX=}")
     call_sign, team, proof_key, command_grant, delegation = fields
     role = Role(flags & _ROLE_MASK)
     if not (0 < short_address <= MEMBER_COUNT_MAX and key_epoch <= KEY_EPOCH_MAX):
