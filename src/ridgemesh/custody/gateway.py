@@ -31,7 +31,7 @@ _REACH_COUNT = 256
 GATEWAY_STORE_BYTES = GATEWAY_LIMITS.size_bytes + _REACH_COUNT * FlashReachTable.RECORD_BYTES
 
 _RECEIPT_DELAY_S, _COORDINATOR_RECEIPT_DELAY_S = 20.0, 10.0  # A proof within this time replaces the receipt.
-_RETRY_INTERVALS_S = 75.0, 600.0, 3600.0  # The last one repeats.
+_RETRY_INTERVALS_S = 150.0, 600.0, 3600.0  # The last one repeats.
 _EMERGENCY_RETRY_INTERVALS_S = 25.0, 25.0, 60.0, 120.0, 600.0
 _COORDINATOR_RETRY_INTERVALS_S = 20.0, 40.0, 60.0  # These attempts use no airtime.
 _RELEASE_INTERVAL_S = 2.0  # Between retries, so that a backlog leaves the dispatcher room for other copies.

@@ -35,15 +35,16 @@ from ridgemesh.custody.wire import (
 
 COPY_AIRTIME_SHARE = 0.15  # Of the channel, for the routine copies of all handhelds in range together.
 
-_UPLOAD_WINDOW = 3  # Routine bundles on their way to a gateway.
+_UPLOAD_WINDOW = 1  # Routine bundles on their way to a gateway. A congested route then lowers their rate.
 _RECEIPT_TIMEOUT_S, _EMERGENCY_RECEIPT_TIMEOUT_S = 75.0, 30.0
 # From a handover until a message that is still unproven is handed over again.
 _RETRY_GROWTH = 1.5
-_RETRY_INTERVAL_S, _EMERGENCY_RETRY_INTERVAL_S = 75.0, 40.0
+_RETRY_INTERVAL_S, _EMERGENCY_RETRY_INTERVAL_S = 150.0, 40.0
 _RETRY_INTERVAL_MAX_S, _EMERGENCY_RETRY_INTERVAL_MAX_S = 1800.0, 300.0
 _WAITING_INTERVAL_S = 1800.0  # The same after a gateway has taken it. That gateway may lose its disk.
 _DUPLICATE_AGE_S = 30.0  # A bundle that returns so soon after its handover follows a lost receipt.
 _PROBED_ATTEMPT_COUNT = 5  # After this many handovers, the recipient is probably off.
+_VERIFICATION_AGE_MAX_S = 120.0  # Of a neighbor that gets its proof in a single transmission.
 _RECEIPT_BYTES = 30
 _NEWCOMER_DELAY_S = 300.0  # By then, each handheld that was in range from the start has been heard.
 _STATE_INTERVAL_S, _BUSY_INTERVAL_S, _IDLE_INTERVAL_S = 2.0, 1.0, 30.0
@@ -79,7 +80,7 @@ class HandheldCustody:
         self._pending_count = 0
         for entry in self.store.list_entries():
             if entry.status == CustodyStatus.WAITING:  # A gateway that has its proof sends that first.
-                entry.due_s = self.store.get_time_s(now_s) + _RETRY_INTERVAL_S * 2
+                entry.due_s = self.store.get_time_s(now_s) + _RETRY_INTERVAL_S
         self.timer_s = now_s if self.store.entry_count else self._discovery.isolation_start_s
 
     def handle_timer(self, now_s: float) -> None:
@@ -183,7 +184,7 @@ class HandheldCustody:
                     neighbor.registered_s = now_s
                 links.finish_request()  # After a bundle, the offer brings the neighbor's new token.
             case PeerType.OFFER:
-                if now_s > neighbor.registered_s + _RETRY_INTERVAL_S:  # It may have restarted.
+                if now_s > neighbor.registered_s + _RECEIPT_TIMEOUT_S:  # It may have restarted.
                     neighbor.registered_s = -math.inf
                 neighbor.is_dependent = False
                 if neighbor.hop_count < HANDHELD_HOP_COUNT_MAX:
@@ -280,8 +281,7 @@ class HandheldCustody:
             # An SOS stays with each holder until its proof, so that its holder can tell that none has come.
             is_kept = (entry.is_emergency or is_own) and not entry.is_proof
             if not (is_kept or (is_own and is_carried)):
-                store.remove_entry(entry)
-                insert_bounded(self._handover_times_s, entry.key, now_s, HANDHELD_LIMITS.slot_count)
+                self._finish_handover(entry, now_s)
                 return
             entry.holder, entry.status = holder, status
         if not (is_own and is_carried) or self._find_route(entry, now_s):
@@ -389,8 +389,30 @@ class HandheldCustody:
         packet = PeerPacket(
             PeerType.BUNDLE, neighbor.address, PeerFlag.IS_INBOUND * is_inbound, bundle.encode()
         )
-        self._links.send_request(neighbor, packet, entry.key, entry.is_emergency, now_s)
+        if self._needs_receipt(entry, neighbor, now_s):
+            self._links.send_request(neighbor, packet, entry.key, entry.is_emergency, now_s)
+        else:
+            self._links.send_unacknowledged_packet(neighbor, packet, now_s)
+            self._finish_handover(entry, now_s)
         return True
+
+    def _needs_receipt(self, entry: Entry, neighbor: PeerNeighbor, now_s: float) -> bool:
+        """A routine proof gets one transmission on its last hop, if a retry of its message can replace it.
+
+        The forwarder hears the relays and the destination does not, so most losses there are of receipts.
+        """
+        return (
+            entry.is_emergency
+            or not entry.is_proof
+            or neighbor.address != entry.destination
+            or now_s > neighbor.verified_s + _VERIFICATION_AGE_MAX_S
+            or self._links.hop_count == NO_ROUTE
+            or self._radio.has_side_channel
+        )
+
+    def _finish_handover(self, entry: Entry, now_s: float) -> None:
+        self.store.remove_entry(entry)
+        insert_bounded(self._handover_times_s, entry.key, now_s, HANDHELD_LIMITS.slot_count)
 
     def _copy_to_carriers(self, entries: list[Entry], now_s: float) -> Demand:
         """Give one of the own bundles among `entries`, which have no working route, to one more carrier."""

@@ -23,7 +23,7 @@ from ridgemesh.radio.clock import compute_time_scale
 
 HANDHELD_HOP_COUNT_MAX = 2
 NEIGHBOR_COUNT_MAX = 64
-FAILURE_COUNT_MAX = 4  # With this many unanswered requests in a row, a neighbor is no route.
+FAILURE_COUNT_MAX = 7  # With this many unanswered requests in a row, a neighbor is no route.
 
 _TOKEN_INTERVAL_S = 600.0
 _TOKEN_COUNT = 3
@@ -32,7 +32,7 @@ _QUEUE_TIMEOUT_S = 60.0
 _ANSWER_TIMEOUT_RANGE_S = 5.0, 7.0
 _SIDE_TIMEOUT_RANGE_S = 2.8, 3.6  # No gap or silence delays an answer on a side channel.
 _SIDE_FAILURE_WEIGHT = 0.5  # A request there often meets a search step, or the end of a visit.
-_BACKOFF_S, _BACKOFF_MAX_S = 4.0, 120.0  # A shorter one repeats a collision with a hidden relay's retries.
+_BACKOFF_S, _BACKOFF_MAX_S = 4.0, 32.0  # A shorter one repeats a collision with a hidden relay's retries.
 _CROWD_MEMORY_S = 900.0
 _REPLY_COUNT_MAX = 32
 _INVITATION_INTERVAL_S, _INVITATION_TIMEOUT_S = 8.0, 60.0
@@ -155,6 +155,9 @@ class NeighborLinks:
         )
         if known := self._neighbors.get(sender):
             known.channel, known.opening_s = packet.channel, opening_s
+            # An audible neighbor that does not answer is busy. Probes for another would add to its load.
+            if now_s < known.verified_s + _TOKEN_INTERVAL_S and packet.hop_count == known.hop_count:
+                known.failure_count = min(known.failure_count, FAILURE_COUNT_MAX // 2)
         if not is_current and packet.peer_type is not PeerType.PROBE:
             self._suppress_offers(packet)
             return None
@@ -223,6 +226,9 @@ class NeighborLinks:
         channel = None if is_last and not is_visit else neighbor.channel
         self.request, self._is_request_queued = Request(neighbor.address, key), True
         self._transmit_packet(packet._replace(echo=neighbor.token), channel, is_emergency, now_s)
+
+    def send_unacknowledged_packet(self, neighbor: PeerNeighbor, packet: PeerPacket, now_s: float) -> None:
+        self._transmit_packet(packet._replace(echo=neighbor.token), neighbor.channel, False, now_s)
 
     def finish_request(self) -> None:
         if self._queued_packet and self._is_request_queued:

@@ -11,7 +11,7 @@ from ridgemesh.custody.store import MEMBER_EMERGENCY_QUOTA, BundleStore, Entry
 # The carriers that take a copy at once. As many again may take one if they come into range later.
 COPY_COUNTS = {
     MessageClass.EMERGENCY: 8,
-    MessageClass.ROUTINE: 4,
+    MessageClass.ROUTINE: 6,
     MessageClass.GROUP_COPY: 1,
     MessageClass.POSITION: 2,
 }
