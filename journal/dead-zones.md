@@ -39,6 +39,7 @@ Quarter district, seed 3001, 10,000/h on eight frequencies. Each row is one run,
 | The rim visits a side frequency, after 5 to 15 s in its cell | 43% | 49% |
 | Visits start in a window without an own slot; p-persistence; timeouts of 3 s | 87% | 88% |
 | The middle handheld serves a visitor first | 81% | 100% |
+| The rim stays in its cell while it sends there | 73% | 100% |
 
 I had guessed that a cell's frequency would be idle half of the time at the rim. It is not: the rim hears its relay, the slots and other cells, and the canyon can sense none of them.
 
@@ -56,4 +57,51 @@ It was on by default from dfd1668f, after the test suite and districts without d
 
 My mistake was to take "no route" for "no relay in range". A handheld that loses its cell to congestion also probes and copies, on every frequency, and so makes others lose theirs. I had measured capacity only on one frequency, and had tuned only on quarter districts.
 
+A handheld that has heard a usable cell within 240 s now neither probes nor visits a side frequency, unless it has an emergency. A test shows that for one handheld. Its effect on these runs is not measured.
+
 At 1%, one gateway spent its airtime on five transmissions of one proof of 103 bytes, while an admitted reply waited for 600 s. Custody stays off under a duty cycle below 10% even with the switch.
+
+## Congestion around busy gateways
+
+`canyons` in a full district on one frequency, 2,000/h, seed 4011, where one gateway serves six canyon teams. Each row is one run, and the seed was used for tuning. The rim hears the relays and the canyon does not, so the rim misses receipts. Its dependents then drop it and probe, which deafens it further.
+
+| Design | In 120 s through one | Through two | Other messages late, of 1,077 |
+| --- | --- | --- | --- |
+| No custody | 1% | 1% | 0 |
+| dfd1668f | 48% | 68% | 167 |
+| Retries after 150 s; seven failures drop an upstream; one transmission of a proof on its last hop | 69% | 75% | 80 |
+| That, with later probes and no early detours through teammates | 65% | 73% | 100 |
+| The third row, with slower retries at gateways and coordinators, and six copies of a text | 59% | 73% | 121 |
+| That, with all routine bundles in the bulk class. **It broke P5 110 times.** | 34% | 43% | 12 |
+| **Chosen:** the fifth row, with one bundle in flight, and an audible upstream kept | 65% | 73% | 62 |
+| That, with uploads of messages in the bulk class | 53% | 53% | 35 |
+
+Rows three to five and the chosen one may differ only by noise. None meets the target there: each message brings a proof of 103 bytes and a receipt on every hop, and positions are 42% of the messages.
+
+Four copies of a text were too few for a team of six, because the one who leaves may have none. In `carriers` on seed 4011, six copies and the fifth row's timers raised the texts shown within 300 s from 31 to 40 of 40.
+
+## Capacity without dead zones
+
+Quarter districts on one frequency, on time without and with custody, before the changes above. Cells were not measured.
+
+| Load | Seeds | Pairs |
+| --- | --- | --- |
+| 1,500/h | 4001-4004 | 100 and 99.9%; 99.0 and 99.1%; 100 and 100%; 98.1 and 98.5% |
+| 2,300/h | 4005-4008 | 65.6 and 65.3%; 72.2 and 71.7%; 98.3 and 98.3%; 41.7 and 39.0% |
+
+## Open
+
+Before it can be the default:
+
+- A gateway can drop the proof of a bundle in an overload (P5). A guess: a refused transmission counts as an attempt, and only two fall within 600 s.
+- Repeat each run under [Why it is off](#why-it-is-off), and measure capacity in cells.
+- The gateway's admission must count bundles under a duty cycle.
+- Send positions from a canyon as track reports, which share one proof.
+- Two tests of `tests/console/test_warnings.py` expect a banner without "It is carried by". The stability, full-district, cluster and interoperability suites have not all passed with the switch on.
+
+Limits:
+
+- LXMF messages, and envelopes over 535 bytes, are not bundled.
+- A carried message counts as contact, so the console shows its team as just heard, beside "Out of range; met by".
+- Carried texts of a sender that was wiped skip the recovery of their order.
+- A coordinator that starts late learns the reaches only at the next registration, within ten minutes.

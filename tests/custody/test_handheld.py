@@ -241,3 +241,14 @@ def test_unproven_sos_is_handed_over_at_growing_intervals():
         if at_s >= start_s and name == hidden.name
     ]
     assert 3 <= kinds.count(PacketKind.BUNDLE) <= 12
+
+
+@pytest.mark.slow
+def test_handheld_that_has_lost_its_cell_searches_before_it_probes():
+    links = create_chain("relay0", "handheld1")
+    simulation = create_canyon(extra_links=links, frequency_count=8, given_plan=True, startup_s=900)
+    (rim, walker), start_s = simulation.handhelds, simulation.scheduler.now_s
+    move_node(simulation, walker, rim)
+    message_id = submit_message(simulation, walker, to="command", text="Entering the canyon")
+    wait_for_delivery(simulation, walker, message_id, 600)
+    assert min(at_s for at_s, *_ in list_peer_frames(simulation) if at_s >= start_s) > start_s + 180

@@ -93,8 +93,10 @@ class HandheldNetwork(RadioNetwork):
 
     def is_isolated(self, now_s: float) -> bool:
         """Return whether this handheld has heard no relay lately."""
-        neighbors = self._router.neighbors
-        return all(neighbors.is_overdue(other, now_s) for other in neighbors)
+        neighbors, access = self._router.neighbors, self._access
+        return all(neighbors.is_overdue(other, now_s) for other in neighbors) and not (
+            isinstance(access, VisitingCellAccess) and now_s < access.compute_isolation_start_s()
+        )
 
     @property
     def is_registered(self) -> bool:

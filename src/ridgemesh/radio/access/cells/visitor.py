@@ -14,6 +14,7 @@ from ridgemesh.radio.wire.frame import Frame
 
 # Handhelds that wait for the same frame to end would collide. The one with the cell has the least time.
 _CELL_PERSISTENCE, _PERSISTENCE = 255, 39
+_USABLE_MARGIN_DB, _SEARCH_PRIORITY_S = 3.0, 240.0  # The latter allows for two searches.
 
 
 class VisitingCellAccess(HandheldCellAccess):
@@ -65,7 +66,17 @@ class VisitingCellAccess(HandheldCellAccess):
                 if self._mode is AccessMode.SOLICITATION
                 else side.get_start_s(packet_due_s < math.inf)
             )
+            if due_s < math.inf and self._parts.link.emergency_due_s == math.inf:
+                due_s = max(due_s, self.compute_isolation_start_s())
         return due_s if due_s == math.inf else max(due_s, self._modem.free_s, self._contention_end_s)
+
+    def compute_isolation_start_s(self) -> float:
+        """A handheld that has lately heard a usable cell is not in a dead zone, and must search for that.
+
+        Its probes and bundles would collide with the busy cell that it has lost, so that others lose it too.
+        """
+        cells = (c for c in self._table.cells.values() if c.has_uplink and c.margin_db >= _USABLE_MARGIN_DB)
+        return max((cell.heard_s for cell in cells), default=-math.inf) + _SEARCH_PRIORITY_S
 
     def _is_sending(self) -> bool:
         entries = self._parts.link.queue.list_entries()
