@@ -51,4 +51,20 @@ The first such runs had 8% and **88%** late, and the second never left contentio
 The planner also inferred common handhelds from every link, which hid the true neighbors, so it now uses only links 2 dB above a relay's median. With both changes, those runs had 5.0% and 3.5% late, and a third had 32%.
 Their traffic begins 900 s before the measurement, and most of those messages belong to the recovery from the first minutes in contention.
 
-**Open:** on the one dense channel, each new report revises the plan on standby, and about half of the relays have not confirmed their share when the load arrives.
+## Result: the target is missed
+
+These seeds tuned nothing. Each is one simulated run at 4ff781b4, with `--field --command --coordinators 2`, almost no backbone load and 900 measured seconds, at 6,000 an hour on 16 frequencies.
+
+| On time | 4001 | 4002 | 4003 | 4004 | 4005 |
+| --- | --- | --- | --- | --- | --- |
+| A given plan | 99.05% | 98.1% | 96.4% | 95.8% | 99.8% |
+| The same, without bundles between handhelds | | | | 99.0% | |
+| A coordinator's plan | 48.6% | 42.9% | 98.0% | | |
+| The same, without bundles between handhelds | 98.2% | **8.7%** | | | |
+
+Custody was on by default at that commit, and is off again. In seed 4001 with a coordinator's plan, handhelds sent 540 kB of bundles to each other against 58 kB of messages. That run and the one of 4002 each broke P5, by dropping the proof of a bundle. The other runs had no violation.
+
+## Open
+
+- In the run with 8.7%, the relays held a withdrawal and stayed in contention, as in the run with 88% late above. So the threshold was not the only cause. Why the planner withdrew its plan is not known.
+- On the one dense channel, each new report revises the plan on standby, and about half of the relays have not confirmed their share when the load arrives.

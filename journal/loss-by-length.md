@@ -34,3 +34,8 @@ It therefore switches late, and sometimes wrongly. Meanwhile the scheduler had i
 
 **None was adopted.** The fixed limits cost the default model time, and the measured ones gained nothing. In the model of cells, the fixed limits gave 1.3% late instead of 1.6% at 11,000 an hour, against 0.3% without the loss, so they recover little of it.
 If hardware shows such a loss, fixed limits are the first thing to try. A quicker estimate would pool all relays' samples in the planner.
+
+## Result without any of them
+
+These seeds tuned nothing. Each is one simulated run at 4ff781b4, with `--field --command --coordinators 2`, almost no backbone load and 900 measured seconds, after 1,800 s of warm-up. With eight frequencies and a coordinator's plan, seeds 4001-4005 had 99.29%, 99.65%, 99.73%, 99.68% and 99.52% on time at 8,500 an hour, and no violation.
+Two of the hardest tuning districts (5001 and 5004) had 95% and 84%, at an earlier commit and with a given plan. So a typical district meets the target, and the worst do not.

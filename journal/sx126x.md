@@ -73,3 +73,8 @@ The model first assumed 1-11 ms, which no source or measurement supports. It now
 A district of 60 handhelds and 7 relays (seed 3002, 1,500/h, 7 measured minutes, at ee8178ac) also ran as real processes, with the driver on an emulated chip at every radio.
 All 172 messages were on time, with a median of 18.4 s and a p99 of 47 s, against 18.1 and 45 s in the simulator. Both gateways broke P3's limit on objects beside the buffers,
 with 63,904 bytes at one of them against 63,488. That measurement excludes the modem's driver. The simulator had 63,136, and 61,920 at 67129ed5, which was not run again on processes.
+
+## With the later scheduler
+
+These seeds tuned nothing. Each is one simulated run at 4ff781b4, with `--field --command --coordinators 2`, almost no backbone load and 900 measured seconds, after 1,800 s of warm-up. With eight frequencies, a coordinator's plan and a latency of 15-25 ms, seeds 4001-4005 had 99.96%, 100%, 99.96%, 99.84% and 99.92% on time at 10,000 an hour, with medians of 16 to 19 s and no violation.
+Two of the hardest tuning districts (5001 and 5004) had 97.2% and 97.3%, at an earlier commit and with a given plan. Their late messages were in one saturated branch, whose relays spent only 1-2% of their time on the modem's latency, so nothing was tuned for this modem.
