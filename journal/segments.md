@@ -36,7 +36,7 @@ Steps across a gap or faster than 3 m/s do not count, so a drive or a lost fix s
 
 ## Photos
 
-Simulated beside 600 tracks and 1,500 texts an hour on one frequency, seeds 4001 and 4003: ten photos at once cost the texts 0.8 and 1.7 points, against a target of one. One of the ten was complete after 22 minutes.
+Simulated beside 600 tracks and 1,500 texts an hour on one frequency, seeds 4001 and 4003: ten photos at once cost the texts 0.8 and 1.7 points, against a target of one. One of the ten was complete after 22 minutes. Two photos cost 0.4 and 1.2 points, which is two and six texts, so these runs cannot resolve the target.
 
 The checker of P5 reports waiting parts as dropped, because a bulk packet counts toward no backlog. On seed 4001, all 202 that it judged so were bulk, and 183 of them were transmitted later. It was left unchanged, since no scenario sends a photo.
 

@@ -46,7 +46,7 @@ The study's model reached 94% on one frequency, with implicit proof ids, held pr
 An open map fetched every position, member and team after each message. With 6,000 members and 11 messages a second, that took 41% of a core.
 It now fetches positions and track chunks after a cursor, and waits 30 times as long as a refresh took before the next routine one. An SOS or a user's action still refreshes at once. It takes under 2%.
 
-The node indexes tracks at the first request, and not at its start, so that a coordinator without a console pays nothing. The first map after a start therefore needs 15 to 26 s to draw a day of 600 tracks.
+The node indexes tracks at the first request, and not at its start, so that a coordinator without a console pays nothing. The first map after a start therefore needs 15 to 32 s to draw a day of 600 tracks.
 
 ## What went wrong
 
