@@ -86,15 +86,18 @@ Seeds from 4101 tuned nothing, except 4107. Custody was on by default from dfd16
 | --- | --- | --- | --- |
 | A step from 1,000 to 10,000/h, from 5 minutes later | 97% | 4101: 100.0%; 4102: 99.7%; 4103: 99.6% | 9a8785ec, on |
 | No traffic, the highest duty cycle | 2% | 4108: 1.4% | The same |
-| 1,000/h, the median time to proof | 10 s | 5008: 3.4 s, in contention throughout | 92841d36, off |
-| A cold start at 10,000/h, from 20 minutes later | 97% | 5010: 97.8%; 4107: **76.2%** | 1cc78914, off |
+| 1,000/h, the median time to proof | 10 s | 4114: 3.7 s, in contention throughout | 1cc78914, on |
+| A cold start at 10,000/h, from 20 minutes later | 97% | 4109: 97.8%; 5010: 97.8%; 4107: **76.2%** | 1cc78914, off |
 | The same | | 4106: **96.9%**; 4107: **66.9%** | 9a8785ec, on |
 | `--faults` at 10,000/h | 97% | 5011: 98.9% | df3e5fcb, off |
 | The same | | 4104: 97.9%; 4105: **81.9%** | 9a8785ec, on |
+| The same | | 4105: **84.5%**, with 12% late before the first fault | 1cc78914, off |
 | The busiest gateway dies at 10,000/h | 300 s | 5002: **92%** and 89%; 5005: **94%** and 90% | c87a0c9b; df3e5fcb, off |
-| The busiest trunk relay dies | 300 s | 5009: **91%** and 93% | c87a0c9b, off |
+| The same | | 4111: **11%** and 17% | 1cc78914, off |
+| The busiest trunk relay dies | 300 s | 5009: **91%** and 93%; 4113: 100% and 98% | c87a0c9b; 1cc78914, off |
 
 For a death, the first share is of its handhelds' messages in the next five minutes that were proven within 300 s, and the second is of their later ones that were on time. They include handhelds without another route.
+In 4111, one relay had no other neighbor, and 60 handhelds ended two and three links of 8 dB deep, where nearly all messages were late. One of those relays also lost its new parent for two minutes. I did not trace why.
 
 **Custody kept a cold start collapsed.** With it, seed 5010 had 66.8% instead of 97.8%, and about 35 handhelds searched for ever. Its broadcasts took up to 495 s of airtime in 120 s, on the cells' frequencies.
 
