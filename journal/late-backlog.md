@@ -80,9 +80,24 @@ The target of 2 points is met on two of four seeds, and on one of three. The pri
 
 On the tuning seed 1101, `staging` proved all 400 check-ins within 28 minutes of the last boot, 58% of them within 120 s, and distant teams stayed 100% on time. In `positions`, cut to two trees, 48% of the texts were on time, against a target of 99%.
 
+## One frequency at 4,000/h
+
+These are whole districts with named coordinators, as in [the comparison of 15 districts](capacity-on-unseen-districts.md), at 877008f4. Seeds 5004, 5012 and 5015 were used for tuning.
+The light backbone load changes nothing: with it, d6b62f8c gave exactly its earlier figures on six seeds.
+
+| Seed | 5001 | 5002 | 5003 | 5004 | 5005 | 5006 | 5007 | 5008 | 5009 | 5010 | 5011 | 5012 | 5013 | 5014 | 5015 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Percent on time | 96.8 | 99.1 | 99.8 | 84.4 | 99.5 | 82.2 | 98.6 | 87.3 | 99.6 | 99.4 | 99.1 | 93.1 | 99.3 | 97.9 | 93.4 |
+
+The paired difference is -1.0 points (standard error 0.5) against d6b62f8c, and -0.3 points (standard error 0.8) against b1bab1a. So the waits did not win back the difference, and its cause is not found.
+Runs without sequence numbers, and repetitions of d6b62f8c with other random draws, are still missing.
+
+In the trees of seed 5004, the coordinator's remedy named one relay. With an uplink there, 98.3% were on time, against 87.3%.
+
 ## What stands in the way
 
 - **Coordinators' messages can starve all upward ones.** A gateway is full from 1,000 queued bytes, and defers coordinators only from 1,500. At five times a crowd's load, their 1,000 messages an hour kept it full for the whole hour, and no routine message to a coordinator was proven in the 43 minutes that were counted.
   That is promise 5 as it is read today, and it is why the goodput falls. Coordinators' own backlogs are not paced either.
+  Deferring them from 600 bytes, on seed 1101, let 131 messages to coordinators pass in 20 minutes instead of 23, emergencies included, and gave 1,220 proofs an hour against 1,120 without the waits. That was one run, and was not adopted.
 - **A new position never waits,** so positions that exceed the channel still delay texts.
 - **A relay serves its queue in order,** and cannot tell a new message from an old one.
