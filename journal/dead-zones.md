@@ -49,7 +49,7 @@ It was on by default from dfd1668f, after the test suite and districts without d
 
 | Run | With custody | Without |
 | --- | --- | --- |
-| Cold start in cells at 10,000/h, seeds 5010 and 4107 | 67% on time after 20 minutes, with about 35 handhelds still searching. One proof of a bundle was dropped (P5). | All 600 are in cells by 1,100 s. |
+| Cold start in cells at 10,000/h, seeds 5010 and 4107 | 67% on time after 20 minutes, with about 35 handhelds still searching. One proof of a bundle was dropped (P5). | 98% and 76% on time. In seed 5010, all 600 are in cells by 1,100 s. |
 | `--dense --frequencies 16 --load 6000`, seed 4001, after collapsed contention | 540 kB of bundles between handhelds in 1,020 s, against 97 kB of messages and proofs. One proof of a bundle was dropped (P5). | Not run |
 | A run on real processes | It collapsed too. The cause was not isolated. | |
 | `canyons`, full district, seed 4011 | 167 of 1,077 messages of members in coverage were late. | None |
@@ -57,7 +57,7 @@ It was on by default from dfd1668f, after the test suite and districts without d
 
 My mistake was to take "no route" for "no relay in range". A handheld that loses its cell to congestion also probes and copies, on every frequency, and so makes others lose theirs. I had measured capacity only on one frequency, and had tuned only on quarter districts.
 
-A handheld that has heard a usable cell within 240 s now neither probes nor visits a side frequency, unless it has an emergency. A test shows that for one handheld. Its effect on these runs is not measured.
+A handheld that has heard a usable cell within 240 s now neither probes nor visits a side frequency, unless it has an emergency. **That did not cure the cold start:** seed 5010 still had 71% on time after 20 minutes, and 558 of 600 handhelds in cells, though it broke no promise. A handheld that has not yet heard any cell still probes after 60 s, which is the next suspect.
 
 At 1%, one gateway spent its airtime on five transmissions of one proof of 103 bytes, while an admitted reply waited for 600 s. Custody stays off under a duty cycle below 10% even with the switch.
 
@@ -78,7 +78,18 @@ At 1%, one gateway spent its airtime on five transmissions of one proof of 103 b
 
 Rows three to five and the chosen one may differ only by noise. None meets the target there: each message brings a proof of 103 bytes and a receipt on every hop, and positions are 42% of the messages.
 
+On seed 4021, which no tuning used, the chosen design gave 96.8% through one, 100% through two and 20 of 20 SOS, and none of 1,140 other messages was late. dfd1668f gave 100%, 94%, 20 of 20, and 2 late. One district does not establish the target.
+
 Four copies of a text were too few for a team of six, because the one who leaves may have none. In `carriers` on seed 4011, six copies and the fifth row's timers raised the texts shown within 300 s from 31 to 40 of 40.
+
+## The other cases
+
+| Case | District, seed and design | Result |
+| --- | --- | --- |
+| `carriers` | Full, 4011, the fifth row above | 10 of 10 SOS within 60 s, the slowest after 59.6 s |
+| `carriers-cells` | Quarter, 3001, dfd1668f | 2 of 2 SOS within 60 s; 6 of 8 texts within 300 s |
+| `disjoint-shifts` | Quarter, 4023, the chosen design | 5 of 5 proven |
+| `return` | Quarter, 3002, before dfd1668f | 2 of 2 SOS, 24 of 24 texts and 216 of 216 fixes, with medians of 20, 140 and 1,554 s |
 
 ## Capacity without dead zones
 
