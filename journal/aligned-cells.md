@@ -66,5 +66,5 @@ Custody was on by default at that commit, and is off again. In seed 4001 with a 
 
 ## Open
 
-- In the run with 8.7%, the relays held a withdrawal and stayed in contention, as in the run with 88% late above. So the threshold was not the only cause. Why the planner withdrew its plan is not known.
+- In the run with 8.7%, the relays held a withdrawal and stayed in contention, as in the run with 88% late above. So the threshold was not the only cause. The planner was in the state `unsupported` from 900 s on, although all modems are alike. The likely cause is `is_modem_slow`: on the dense channel, carrier sense can delay each of a relay's first frames, and its corrected report then has to cross the overloaded channel. That is not confirmed, and not fixed.
 - On the one dense channel, each new report revises the plan on standby, and about half of the relays have not confirmed their share when the load arrives.
