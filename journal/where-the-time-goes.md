@@ -124,6 +124,38 @@ Collisions are nearly gone, and the busiest relay does useful work for four to s
 The tail is no longer a neighborhood but two senders. `handheld296` and `handheld588` of seed 3202, beside the busiest relay, hold 68% of the slowest 1%'s time, and all 10 unproven messages, which they never transmitted.
 So the next gains are more slots for a handheld with a backlog, and shorter waits between a relay's visits to its parent, since even the busiest relays are idle for 28 to 47% of the time.
 
+## Cells with adaptive periods, at cfeeb706
+
+These simulated runs have the defaults: a learned plan, 20 coordinators and the full backbone load. Seeds 4301 to 4303 tuned nothing. No run broke a promise. Three seeds do not establish a capacity.
+
+```sh
+python benchmarks/time_breakdown.py --seeds 4301-4303 --load 14000 --frequencies 8 --field --command --duration 1200 --drain 130
+```
+
+| Seconds: p50 / p90 / p99 / last | 14,000/h, 14,044 messages | Limit |
+| --- | --- | --- |
+| On time, by seed | 99.65%, **98.96%**, 99.55% | |
+| **Time to proof** | **26 / 55 / 106 / 269** | **3.2 / 4.7 / 6.8 / 10** |
+| Outbox, until the first transmission | 5.6 / 26 / 64 / 171 | 0 |
+| First hop | 0.6 / 1.7 / 24 / 191 | 0.6 / 0.7 / 1.5 / 1.5 |
+| Relay hops, for 73% | 9.6 / 21 / 38 / 249 | 0.7 / 1.5 / 2.8 / 4.3 |
+| Backbone and save; the proof on the backbone | 0.2 / 0.2 / 1.7 / 106; 0.2 / 0.2 / 0.2 / 141 | 0.2 each |
+| The proof's hops before the last | 12 / 20 / 34 / 233 | 0.9 / 1.7 / 3.4 / 4.3 |
+| The proof's last hop | 3.4 / 9.6 / 25 / 65 | 0.9 / 0.9 / 1.0 / 1.0 |
+| **Percent of the time: up to p90 / slowest 1%** | | |
+| Sending, with lost attempts; latency | 15 / 7; 5 / 1 | |
+| Waiting for a slot or poll, on an idle channel; on a busy one | **34** / 17; 17 / 9 | |
+| Waiting behind the node's other packets | 24 / **35** | |
+| Waiting to retry a lost hop | 5 / 19 | |
+| Waiting for an end-to-end retry, or at another gateway | 0 / 12 | |
+| **Percent of the busiest gateway's time, by seed** | | |
+| Payloads, proofs and headers | 44, 44, 49 | |
+| Control; retries | 14, 12, 15; 5, 4, 4 | |
+| Idle, which includes the modem's latency and empty slots | 34, 38, 31 | |
+
+Messages still mostly wait for their turn. The last ones are spread over many handhelds now, and a quarter of them are exchanges with outsiders, which are 4% of all messages and need two round trips.
+[The scheduler's entry](cell-scheduler.md) says what stands in the way.
+
 ## How the breakdown is measured
 
 | Option | Result |
