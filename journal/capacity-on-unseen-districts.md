@@ -32,3 +32,35 @@ The runs on one frequency send to named coordinators, because 0.6.0 cannot gener
 - **One frequency may have become slightly worse.** The paired difference is -0.7 points, with a standard error of 0.6. Five districts lost 2.5 to 5 points, and one gained 5. Sequence numbers and admission control were not measured apart.
 
 Seeds 5001-5015 are no longer unseen once anything is tuned on them. The next step is the breakdown of 5004 and 5008, with a given and with a learned plan.
+
+## With the standby plan and the new scheduler
+
+Seeds 5021-5035, once each at a34e964e, with 20 coordinators, the full backbone load, 1,200 s of warm-up and 1,800 measured seconds. Custody was off. The runs on one frequency send to named coordinators.
+
+| Percent on time | One, 4,000/h, d6b62f8c | One, 4,000/h | Eight, 10,000/h | Eight, 12,000/h | Eight, 14,000/h |
+| --- | --- | --- | --- | --- | --- |
+| 5021 | 99.81 | 99.81 | 99.79 | 99.66 | 99.45 |
+| 5022 | 98.61 | 98.87 | 99.62 | 99.43 | 99.02 |
+| 5023 | 99.85 | 99.34 | 99.71 | 99.74 | 99.57 |
+| 5024 | 99.70 | 99.59 | 99.74 | 99.13 | 98.61 |
+| 5025 | 99.60 | 99.65 | 99.52 | 98.99 | 97.86 |
+| 5026 | 93.68 | 97.23 | 98.64 | 98.93 | 98.22 |
+| 5027 | 98.79 | 99.80 | 99.63 | 99.62 | 97.40 |
+| 5028 | 99.69 | 99.59 | 96.52 | 90.50 | 90.63 |
+| 5029 | 99.42 | 99.47 | 99.69 | 99.74 | 99.59 |
+| 5030 | 80.27 | 84.35 | 99.37 | 97.54 | 90.37 |
+| 5031 | 99.44 | 99.39 | 99.51 | 99.48 | 94.42 |
+| 5032 | 98.27 | 98.31 | 99.24 | 99.37 | 98.11 |
+| 5033 | 99.45 | 99.25 | 99.67 | 99.84 | 99.59 |
+| 5034 | 99.65 | 99.90 | 99.80 | 99.77 | 99.64 |
+| 5035 | 99.17 | 99.51 | 99.84 | 99.25 | 99.90 |
+| At 99% | 10 | 11 | 13 | 11 | 7 |
+| Median | 99.44 | 99.47 | 99.63 | 99.43 | 98.61 |
+
+Seeds 5025, 5026, 5028 and 5030 had 99.77, 99.75, 99.74 and 99.70% at 7,000/h, and 99.81, 99.56, 98.50 and 99.74% at 8,500/h. Seed 5026 broke P5 at 12,000/h: gateway09 dropped a reply for handheld426 at 2,297 s. A rerun repeated that, and it was not traced.
+
+- **These districts are easier than 5001-5015.** Release 0.6.0 passes in ten of them against eight, and a shorter run of the same design passed in only six of 5001-5015 at 12,000/h. Two sets of 15 thus disagree on whether the median reaches it.
+- **The gain comes from the start of cells.** [Paired runs](cell-scheduler.md) show none from the new scheduler, and possibly a loss.
+- Seed 5028 is healthy on one frequency and the worst on eight, which suggests a bad plan. That was not traced.
+
+One region was simulated at e00e70a8: seed 3777, 400 relays, 6,000 handhelds, 20 coordinators and a light backbone load, at 100,000/h for five measured minutes. It had 93.7% on time and no violation, and took 36 CPU minutes.

@@ -273,7 +273,7 @@ A model read each change that removes or alters a line of an existing test, a ri
 
 # Tests that changed with the stream log
 
-Their author lists these, and nobody else has reviewed them yet. Paths are in `tests/incident/` unless they name another directory.
+Their author lists these. Another model read the changes up to d38ca3bc, and found one lost behavior, the forged end of an SOS, which was then restored. Later changes are unreviewed. Paths are in `tests/incident/` unless they name another directory.
 
 ## Deleted with their mechanism
 
@@ -299,3 +299,15 @@ Their author lists these, and nobody else has reviewed them yet. Paths are in `t
 | `gateway/test_delivery.py`: `each_copy_of_a_message_for_command` | The rig's coordinators no longer compete, so the count of proofs moved to `emergency_gets_one_proof_on_the_radio`, with real coordinators. |
 | `gateway/test_outsider_replies.py`: `equal_size_to_a_moved_handheld` | The rig draws its members from the same seed as the stranger, which one more draw made equal to the handheld. The stranger has its own generator. |
 | `test_sos_state.py`, `test_returning_feed.py`, `node/test_send_queue.py` | Only their calls changed: a cancellation is signed, `handle_uplink_ready` takes an argument, and the send queue takes the uplink. |
+
+# Other tests that changed in 0.8.0
+
+| Test | Change | Read by another model |
+| --- | --- | --- |
+| `messaging/test_order.py`: `pages_and_tracks` | Seed 6 failed after the backlog's change. Both clocks had drawn the same error of days, which confirms downtime, so messages expired as documented; cdafe74d fails 9 of 33 other seeds that way. The two errors now differ. | Yes. It no longer draws two correct clocks. |
+| `test_restore.py`, `test_retries.py`, `test_composing.py` | They name the former default expiry, or expect the new one. | Yes |
+| The checker, P4 and P5 | It traces bundles and certificates, and counts `link_closed`. | Yes, at 167f001f. No existing packet kind gained an excuse. |
+| `node/memory.py` | It follows base classes, and omits two new ports like the others. | Yes |
+| `test_over_the_air.py`, `test_supervisor.py` | Frequencies must differ only within two hops. The rest follows standby plans and the new reports. | No |
+| `test_frame.py`, `test_cell_headers.py`, `test_wire.py`, `test_modems.py`, `test_sx126x.py`, `test_degrees_and_minutes.py` | They follow the new formats, the longer latency, and a coordinate form that is now accepted. | No |
+| `RADIO_STATE_BYTES_MIN` | 10,688 instead of 10,960, with the owners' table counted separately | No |

@@ -64,3 +64,15 @@ relay's or gateway's private resident memory grew by over 0.7 MB under 300 annou
 
 With long texts over three hops, the restarts left a 1 kbit/s channel congested for 15 minutes or more. The second run
 therefore failed the benchmark's liveness check; [the independent check](independent-check.md#power-loss-with-relays) has the details.
+
+## Contention against the schedule
+
+Commits 8669a8f and 5b68c33 ran alternately, three times each, on an otherwise idle machine with 32 cores.
+Each run was `field.py load --seeds 7001-7015 --load 3000 --load 4000`. A simulation is deterministic, so only the times differ between runs.
+
+| Commit | Median on time at 3,000/h (districts at 99%) | At 4,000/h | Median time to proof at 4,000/h | Emergencies in 60 s at 4,000/h | Wall time of the runs |
+| --- | --- | --- | --- | --- | --- |
+| 8669a8f | 97.2% (4) | 89.4% (0) | 29 s | 223 of 225 | 389, 417 and 395 s |
+| 5b68c33 | 99.8% (13) | 99.5% (10) | 6 s | 215 of 225 | 306, 306 and 396 s |
+
+Every district has more messages on time at both loads. Commit 5b68c33 lacks the [pause for emergencies](../docs/internals/channel-access.md#emergencies).

@@ -101,3 +101,24 @@ In the trees of seed 5004, the coordinator's remedy named one relay. With an upl
   Deferring them from 600 bytes, on seed 1101, let 131 messages to coordinators pass in 20 minutes instead of 23, emergencies included, and gave 1,220 proofs an hour against 1,120 without the waits. That was one run, and was not adopted.
 - **A new position never waits,** so positions that exceed the channel still delay texts.
 - **A relay serves its queue in order,** and cannot tell a new message from an old one.
+
+## Three slow tests that fail
+
+At fcf54737, both dense tests of `test_full_district.py` and `test_field_district_carries_its_load[303-4000-0.99-30]` fail. They are unchanged, and the cause is not known.
+
+| Code | Dense idle share, at most 5% | Seed 303 on time, at least 99% |
+| --- | --- | --- |
+| cdafe74d | 4.2% | 99.50% |
+| d38ca3bc | 4.7% | 99.16% |
+| ec984ae0, which holds sequence numbers back | 6.0% | |
+| 6ea87769 | 4.5% | 99.11% |
+| 0273e3f5, the backlog, after 5ca4096b | | 98.81% |
+| 3c95e85b | 3.8% | 98.81% |
+| fcf54737 | 6.7%, and 599 of 600 handhelds reachable | 98.86% |
+| That without ec984ae0 | 4.4%, and 600 | 98.96% |
+
+In the last row, removing the backlog's waits, its withdrawals, its larger window, its order of retries or either faster decay left the 98.96% unchanged, so none of those acts in that district.
+The same held for 877008f4 and 35db2579. Whatever changed the share between 6ea87769 and 0273e3f5 is therefore probably in 5ca4096b, although its switch is off.
+
+Reverting ec984ae0 and the admission level's idle decay made fault schedule 506 fail, so the revert was not kept. That failure shows a further bug, which the present random draws hide.
+Almost any change of a frame's size gives these tests other draws and might pass them, but would fix nothing. The next step is the breakdown of seed 303's 23 late messages, and of the dense district's idle airtime.

@@ -65,3 +65,6 @@ The demo and the tests keep the checker in their process, because they read it d
 
 The nodes of that district used one core together: 0.4 for the handhelds, 0.3 for the 20 coordinators, 0.17 for the gateways and 0.04 for the relays.
 Every coordinator merges every message, so the coordinators' part grows with the square of a region's size.
+
+With the checker apart, three runs in cells had valid timing; [Performance](../docs/performance.md#real-processes) has their figures. Real processes matched the simulator with the model's modem. With `sx126x` at 12,000/h they were 6 points worse, which was not traced.
+Two further runs at cfeeb706, with custody on and on an oversubscribed machine, were stopped after 22 minutes. The one with `sx126x` then had 923 of 2,393 messages pending, although its simulation had 99.2% on time. Custody or late processes could explain that.
