@@ -7,6 +7,7 @@ Each signature covers its signer's public key too (message augmentation), so no 
 import hmac
 from collections.abc import Iterable
 from functools import reduce
+from hashlib import sha256
 from operator import add
 from typing import TYPE_CHECKING, NamedTuple
 
@@ -21,6 +22,7 @@ BLS_SIGNATURE_BYTES = 48
 
 _CIPHERSUITE = b"BLS_SIG_BLS12381G1_XMD:SHA-256_SSWU_RO_AUG_"
 _KEY_DOMAIN = b"ridgemesh bls key 1"
+_WEIGHT_BYTES = 16
 _GROUP_ORDER = 0x73EDA753299D7D483339D80809A1D80553BDA402FFFE5BFEFFFFFFFF00000001
 
 
@@ -64,6 +66,27 @@ def add_signatures(*signatures: bytes) -> bytes:
 def verify_aggregate(signature: bytes, statements: Iterable[Statement]) -> bool:
     """Return whether `signature` is the sum of one signature for each of `statements`, in any order."""
     return _verify_sorted_statements(signature, tuple(sorted(statements)))
+
+
+@cache_in_simulation(256)
+def verify_batch(pairs: tuple[tuple[bytes, Statement], ...]) -> bool:
+    """Return whether each signature of `pairs` signs its statement, at half the cost of separate checks.
+
+    Each gets a weight that depends on all of `pairs`, so that two invalid signatures cannot cancel.
+    """
+    from py_arkworks_bls12381 import GT, G1Point, G2Point, Scalar
+
+    try:
+        signatures = [G1Point.from_compressed_bytes(signature) for signature, _ in pairs]
+        public_keys = [_parse_public_key(statement.public_key) for _, statement in pairs]
+    except ValueError:
+        return False
+    seed = sha256(repr(pairs).encode()).digest()
+    digests = (sha256(seed + index.to_bytes(4)).digest() for index in range(len(pairs)))
+    weights = [Scalar(int.from_bytes(digest[:_WEIGHT_BYTES])) for digest in digests]
+    hashes = [_hash_statement(item) * weight for (_, item), weight in zip(pairs, weights, strict=True)]
+    weighted_sum = G1Point.multiexp_unchecked(signatures, weights)
+    return bool(GT.pairing_check([-weighted_sum, *hashes], [G2Point(), *public_keys]))
 
 
 @cache_in_simulation(4096)

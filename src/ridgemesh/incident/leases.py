@@ -15,13 +15,17 @@ CLOCK_TOLERANCE_S = 2.0  # A claim has whole seconds, and takes time to arrive.
 
 _LEASE_COUNT_MAX = 1024
 _OUTBOX_LEASE_ID_BYTES = 2
+# Only the online peers with the lowest addresses, which would win the lease, get every claim. Any other gets
+# a claim of an author's messages that lasts this many times as long, so the traffic is nearly linear.
+_SUCCESSOR_COUNT, _LONG_CLAIM_FACTOR = 4, 10
 
 
-class LeaseClaim(Struct, array_like=True, tag=4):
+class LeaseClaim(Struct, array_like=True, omit_defaults=True, tag=4):
     """The sender is doing the task that `lease_id` stands for, such as forwarding the log to a map server."""
 
     lease_id: bytes
     utc_s: Count  # For an author's messages, the clock by which they expire. Otherwise the sender's.
+    is_long: bool = False
 
 
 class LeaseClock(Struct, array_like=True, tag=8):
@@ -38,7 +42,7 @@ class _Timing(NamedTuple):
 
 
 class _PeerClaim(NamedTuple):
-    received_at_s: float
+    expires_at_s: float
     clock_lead_s: float  # Of this node's clock over the claimant's, with the latency of the claim.
 
 
@@ -65,12 +69,14 @@ class Leases:
     def __init__(
         self,
         own_short_address: int,
-        send_to_peers: Callable[[LeaseClaim | LeaseClock, float], None],
+        list_peers: Callable[[float], list[int]],
+        send_message: Callable[[list[int], LeaseClaim | LeaseClock, float], None],
         get_utc_s: Callable[[], float],
     ) -> None:
         self._get_utc_s = get_utc_s
         self._own_short_address = own_short_address
-        self._send_to_peers = send_to_peers
+        self._list_peers, self._send_message = list_peers, send_message
+        self._long_claim_times_s: dict[bytes, dict[int, float]] = {}  # By lease and recipient.
         self._own_claim_times_s: dict[bytes, float] = {}
         self._lease_starts_s: dict[bytes, float] = {}
         self._peer_claims: OrderedDict[bytes, _PeerClaim] = OrderedDict()
@@ -106,19 +112,33 @@ class Leases:
             for created_at_s, time_s in times_s.items()
             if abs(time_s - utc_s) > CLOCK_TOLERANCE_S
         } | {lease_id: utc_s - now_s}
-        if (
-            now_s >= self._own_claim_times_s.get(lease_id, -math.inf) + timing.claim_interval_s
+        is_changed = (
+            lease_id not in self._own_claim_times_s
             or abs(origins_s[lease_id] - self._own_origins_s[lease_id][lease_id]) > CLOCK_TOLERANCE_S
-            or origins_s.keys() - self._own_origins_s[lease_id].keys()
-        ):
+            or bool(origins_s.keys() - self._own_origins_s[lease_id].keys())
+        )
+        if is_changed or now_s >= self._own_claim_times_s[lease_id] + timing.claim_interval_s:
             self._own_claim_times_s[lease_id], self._own_origins_s[lease_id] = now_s, origins_s
-            for message in self._create_claim(lease_id, now_s):
-                self._send_to_peers(message, now_s)
+            self._send_claim(lease_id, is_changed, now_s)
         return now_s >= self._lease_starts_s[lease_id]
+
+    def _send_claim(self, lease_id: bytes, is_changed: bool, now_s: float) -> None:
+        peers, timing = self._list_peers(now_s), _get_timing(lease_id)
+        successor_count = _SUCCESSOR_COUNT if timing is _OUTBOX_TIMING else len(peers)
+        for message in self._create_claim(lease_id, now_s):
+            self._send_message(peers[:successor_count], message, now_s)
+        long_interval_s = _LONG_CLAIM_FACTOR * timing.claim_interval_s
+        sent_times_s = {} if is_changed else self._long_claim_times_s[lease_id]
+        others = peers[successor_count:]
+        due_peers = [peer for peer in others if now_s >= sent_times_s.get(peer, -math.inf) + long_interval_s]
+        sent_times_s |= dict.fromkeys(due_peers, now_s)
+        self._long_claim_times_s[lease_id] = {peer: sent_times_s[peer] for peer in others}
+        for message in self._create_claim(lease_id, now_s, is_long=True):
+            self._send_message(due_peers, message, now_s)
 
     def is_leased_to_peer(self, lease_id: bytes, now_s: float) -> bool:
         claim = self._peer_claims.get(lease_id)
-        return claim is not None and now_s < claim.received_at_s + _get_timing(lease_id).duration_s
+        return claim is not None and now_s < claim.expires_at_s
 
     def get_clock_lead_s(self, lease_id: bytes) -> float:
         """Return how far this node's clock is ahead of that of the peer that has `lease_id`."""
@@ -135,16 +155,20 @@ class Leases:
 
     def receive_claim(self, peer: int, claim: LeaseClaim, now_s: float) -> None:
         lease_id = claim.lease_id
+        self._long_claim_times_s.get(lease_id, {}).pop(peer, None)  # It has lost this node's claim.
         has_priority = peer < self._own_short_address or lease_id == get_outbox_lease_id(peer)
         if lease_id != get_outbox_lease_id(self._own_short_address) and (
             has_priority or not self._is_claimant(lease_id, now_s)
         ):
-            peer_claim = _PeerClaim(now_s, max(int(self._get_utc_s()) - claim.utc_s, 0))
+            duration_s = _get_timing(lease_id).duration_s * (_LONG_CLAIM_FACTOR if claim.is_long else 1)
+            peer_claim = _PeerClaim(now_s + duration_s, max(int(self._get_utc_s()) - claim.utc_s, 0))
             insert_bounded(self._peer_claims, lease_id, peer_claim, _LEASE_COUNT_MAX)
             self._own_claim_times_s.pop(lease_id, None)
 
-    def list_claims(self, now_s: float) -> list[LeaseClaim | LeaseClock]:
-        """Return what a coordinator that has just connected must know."""
+    def list_claims(self, peer: int, now_s: float) -> list[LeaseClaim | LeaseClock]:
+        """Return what `peer` must know when it has just connected."""
+        for sent_times_s in self._long_claim_times_s.values():
+            sent_times_s.pop(peer, None)
         clocks = (
             LeaseClock(key, max(int(now_s + origin_s), 0))
             for key, origin_s in self._clock_origins_s.items()
@@ -153,10 +177,15 @@ class Leases:
         own_ids = (key for key in self._own_claim_times_s if self._is_claimant(key, now_s))
         return [*clocks, *(message for key in own_ids for message in self._create_claim(key, now_s))]
 
-    def _create_claim(self, lease_id: bytes, now_s: float) -> list[LeaseClaim | LeaseClock]:
+    def _create_claim(
+        self, lease_id: bytes, now_s: float, is_long: bool = False
+    ) -> list[LeaseClaim | LeaseClock]:
+        times_s = {
+            key: max(int(now_s + origin_s), 0) for key, origin_s in self._own_origins_s[lease_id].items()
+        }
         return [
-            (LeaseClaim if key == lease_id else LeaseClock)(key, max(int(now_s + origin_s), 0))
-            for key, origin_s in self._own_origins_s[lease_id].items()
+            LeaseClaim(key, time_s, is_long) if key == lease_id else LeaseClock(key, time_s)
+            for key, time_s in times_s.items()
         ]
 
     def _is_claimant(self, lease_id: bytes, now_s: float) -> bool:

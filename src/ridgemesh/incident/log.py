@@ -5,11 +5,14 @@ digest, so two logs with equal last digests have equal entries.
 """
 
 import math
-from collections.abc import Mapping, Sequence
-from contextlib import nullcontext, suppress
+from collections.abc import Iterator, Mapping, Sequence
+from contextlib import contextmanager, nullcontext, suppress
 
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.core.result_cache import cache_in_simulation
+from ridgemesh.crypto.bls import Statement, verify_batch
+from ridgemesh.crypto.identity import KEY_BYTES
+from ridgemesh.crypto.proof import get_share_signed_bytes, get_signed_bytes
 from ridgemesh.crypto.roster import Role, Roster
 from ridgemesh.crypto.stored_proof import ProofScheme, StoredProof
 from ridgemesh.incident.log_entries import (
@@ -88,6 +91,7 @@ class IncidentLog:
         self.unverifiable_ids: set[bytes] = set()
         # The rows that no stream takes before their deadline, because an owner's version may replace them.
         self.provisional_rows: dict[bytes, tuple[int, float]] = {}  # The row id and the deadline, by key.
+        self._outcomes: list[OutcomeEntry] = []  # To be applied at the end of the present merge.
         self._store = store
         self._roster = roster
         self._own_address = own_address
@@ -120,10 +124,12 @@ class IncidentLog:
             self.submitted_bytes += len(entry.encode())
 
     def append_outcome(self, message: OutboxMessage) -> None:
-        is_failed = message.status is MessageStatus.FAILED
-        self.append_entry(
-            OutcomeEntry(message.message_id, is_failed, message.proven_at_s or 0, message.proof)
-        )
+        """Its proof omits the signed bytes, and a key that every reader's roster has."""
+        is_failed, proof, roster = message.status is MessageStatus.FAILED, message.proof, self._roster
+        if proof and roster and (signer := roster.find_record(proof.signer or b"")):
+            is_certified = signer.short_address > len(roster)  # Its short address may get another holder.
+            proof = proof._replace(signed_bytes=b"", public_key=proof.public_key * is_certified)
+        self.append_entry(OutcomeEntry(message.message_id, is_failed, message.proven_at_s or 0, proof))
 
     def append_reception(self, message: InboxMessage, plaintext: bytes, is_prompt: bool) -> None:
         """Call it before `message` is saved. A resend of a saved message gets the time of that row."""
@@ -163,7 +169,7 @@ class IncidentLog:
         an SOS whose body is in `revoked_sources`, with the revoked coordinator that has published it.
         """
         messages: list[_Message] = []
-        with self._store.open_transaction():
+        with self._open_merge(messages, utc_s, clock_offset_s):
             for data in bodies:
                 entry, key, body = _parse_row(data)
                 if not self._append_row(entry, key, body):
@@ -176,11 +182,20 @@ class IncidentLog:
                 try:
                     if data in revoked_sources:
                         self._check_alert_end(entry, revoked_sources[data])
-                    # Most entries are contacts, whose single statement needs no savepoint.
-                    with nullcontext() if isinstance(entry, ContactEntry) else self._store.open_transaction():
+                    needs_savepoint = not isinstance(entry, ContactEntry | OutcomeEntry)
+                    with self._store.open_transaction() if needs_savepoint else nullcontext():
                         messages += self._apply_entry(entry, utc_s, clock_offset_s)
                 except (MalformedPacketError, ConstraintError):
                     self._store.advance_counter(_REJECTION_COUNTER, 1)
+        return _create_events(messages)
+
+    @contextmanager
+    def _open_merge(self, messages: list[_Message], utc_s: float, clock_offset_s: float) -> Iterator[None]:
+        """Enclose calls of `_apply_entry`, which leaves outcomes to the end of the transaction."""
+        with self._store.open_transaction():
+            self._outcomes.clear()
+            yield
+            messages += self._apply_outcomes(utc_s, clock_offset_s)
             for message in messages:
                 if (
                     isinstance(message, InboxMessage)
@@ -188,7 +203,6 @@ class IncidentLog:
                     and ALARM_AGE_S_MAX < utc_s - message.received_at_s < math.inf
                 ):
                     dismiss_urgent_message(self._store, message.message_id)
-        return _create_events(messages)
 
     def verify_outcomes(self, utc_s: float, clock_offset_s: float) -> list[MessageEvent]:
         """Apply the logged proofs that earlier rosters did not verify. Call it with each new roster."""
@@ -199,7 +213,7 @@ class IncidentLog:
             for key in list_outcome_keys(message_id)[: 1 if has_proof else 2]
         ]
         messages: list[_Message] = []
-        with self._store.open_transaction():
+        with self._open_merge(messages, utc_s, clock_offset_s):
             for entry in map(_parse_any_entry, log_rows.list_bodies(self._store, keys)):
                 messages += self._apply_entry(entry, utc_s, clock_offset_s)
         return _create_events(messages)
@@ -212,7 +226,7 @@ class IncidentLog:
             return False
         end_row_id = end_row_id or self.read_head().row_id + 1
         start_row_id = max(end_row_id - _READ_ROW_COUNT_MAX, 1)
-        with store.open_transaction():
+        with self._open_merge([], utc_s, clock_offset_s):
             for row in log_rows.list_rows(store, start_row_id - 1, end_row_id - 1):
                 entry = _parse_any_entry(row.body)
                 with suppress(MalformedPacketError, ConstraintError), store.open_transaction():
@@ -262,7 +276,7 @@ class IncidentLog:
             case MessageEntry():
                 return self._apply_message(entry, utc_s, clock_offset_s)
             case OutcomeEntry():
-                return self._apply_outcome(entry, utc_s, clock_offset_s)
+                self._outcomes.append(entry)
             case ContactEntry():
                 self._save_contact(entry.address, entry.heard_at_s, utc_s, clock_offset_s)
             case ReceptionEntry() | OrderEntry():
@@ -370,7 +384,8 @@ class IncidentLog:
                 )
                 expires_at_s = time_s + entry.expiry_s
                 self._store.add_outbox_message(encoded, recipient, expires_at_s, record.is_emergency, None)
-                messages += self._apply_logged_outcomes(message_id, utc_s, clock_offset_s)
+                bodies = log_rows.list_bodies(self._store, list_outcome_keys(message_id))  # Logged earlier.
+                self._outcomes += [e for e in map(_parse_any_entry, bodies) if isinstance(e, OutcomeEntry)]
             for body in log_rows.list_deferred_amendments(self._store, message_id):
                 self._apply_entry(_parse_any_entry(body), utc_s, clock_offset_s)
         return messages
@@ -383,16 +398,6 @@ class IncidentLog:
         copies = list_sent_copies(self._store, notice.kind, notice.notice_id)
         return any(len(get_notice(copy).text) > len(notice.text) for copy in copies)
 
-    def _apply_logged_outcomes(
-        self, message_id: bytes, utc_s: float, clock_offset_s: float
-    ) -> list[_Message]:
-        """An outcome precedes its message if the announcement of the message was lost."""
-        entries = map(_parse_any_entry, log_rows.list_bodies(self._store, list_outcome_keys(message_id)))
-        outcomes = (entry for entry in entries if isinstance(entry, OutcomeEntry))
-        return [
-            message for entry in outcomes for message in self._apply_outcome(entry, utc_s, clock_offset_s)
-        ]
-
     def _add_inbox_message(
         self, entry: MessageEntry, message_id: bytes, record: MessageRecord, clock_offset_s: float
     ) -> list[InboxMessage]:
@@ -402,29 +407,49 @@ class IncidentLog:
         saved_message = save_inbox_message(self._store, message, order, is_replicated=True)
         return [saved_message] if saved_message else []
 
-    def _apply_outcome(self, entry: OutcomeEntry, utc_s: float, clock_offset_s: float) -> list[_Message]:
-        """The two sides of a partition can log different outcomes. In any order, a delivery prevails."""
-        store, message_id = self._store, entry.message_id
-        message = store.get_outbox_message(message_id)
-        if message is None or not message.is_shared:
-            return []
-        if message.status is MessageStatus.DELIVERED:
-            return self._restore_own_copy(message)
-        if entry.proof is None:
-            if message.status is not MessageStatus.PENDING:
-                return []
-            if utc_s < math.inf:
-                record_answer_failures(store, [message], utc_s - clock_offset_s)
-            return [store.mark_failed(message_id)]
-        if not (entry.proof.signer and self._verify_proof(message, entry.proof)):
-            return []
-        status = MessageStatus.FAILED if entry.is_failed else MessageStatus.DELIVERED
-        store.set_status(message_id, status)
-        proven_message = store.save_proof(
-            message_id, message.proof or entry.proof, message.proven_at_s or entry.proven_at_s
+    def _apply_outcomes(self, utc_s: float, clock_offset_s: float) -> list[_Message]:
+        """Apply `_outcomes`. Their proofs are verified together, which halves the cost of each."""
+        entries, self._outcomes, store = dict.fromkeys(self._outcomes), [], self._store
+        rows = {entry.message_id: store.get_outbox_message(entry.message_id) for entry in entries}
+        proofs = {
+            entry: proof
+            for entry in entries
+            if entry.proof
+            and (row := rows[entry.message_id])
+            and row.is_shared
+            and row.status is not MessageStatus.DELIVERED
+            and (proof := self._complete_proof(row, entry.proof))
+        }
+        valid_proofs = _select_valid_proofs(list(proofs.values()))
+        messages: list[_Message] = []
+        for entry in entries:
+            if not ((row := rows[entry.message_id]) and row.is_shared):
+                continue
+            if row.status is not MessageStatus.DELIVERED:  # In any order, a delivery prevails.
+                if proofs.get(entry) in valid_proofs:
+                    proven_row = self._save_proof(row, entry, proofs[entry], utc_s, clock_offset_s)
+                    messages += [proven_row] * (proven_row.status is not row.status)
+                    row = rows[entry.message_id] = proven_row
+                elif entry.proof is None and row.status is MessageStatus.PENDING:
+                    if utc_s < math.inf:
+                        record_answer_failures(store, [row], utc_s - clock_offset_s)
+                    row = rows[entry.message_id] = store.mark_failed(entry.message_id)
+                    messages.append(row)
+            if row.proof and row.recipient == self._own_address:
+                with suppress(ConstraintError), store.open_transaction():
+                    messages += self._restore_own_copy(row)
+        return messages
+
+    def _save_proof(
+        self, row: OutboxMessage, entry: OutcomeEntry, proof: StoredProof, utc_s: float, clock_offset_s: float
+    ) -> OutboxMessage:
+        if entry.is_failed == (row.status is MessageStatus.PENDING):  # `save_proof` sets the other cases.
+            status = MessageStatus.FAILED if entry.is_failed else MessageStatus.DELIVERED
+            self._store.set_status(row.message_id, status)
+        self._save_contact(proof.signer or b"", entry.proven_at_s, utc_s, clock_offset_s)
+        return self._store.save_proof(
+            row.message_id, row.proof or proof, row.proven_at_s or entry.proven_at_s
         )
-        self._save_contact(entry.proof.signer, entry.proven_at_s, utc_s, clock_offset_s)
-        return self._restore_own_copy(proven_message) + [proven_message] * (status is not message.status)
 
     def _restore_own_copy(self, sent: OutboxMessage) -> list[_Message]:
         """Put a message that this coordinator has proven in its inbox, which may have been lost since."""
@@ -441,20 +466,32 @@ class IncidentLog:
         saved_message = save_inbox_message(store, message, WrittenOrder(sent.order_key or 0, None, is_prompt))
         return [saved_message] if saved_message else []
 
-    def _verify_proof(self, message: OutboxMessage, proof: StoredProof) -> bool:
-        roster = self._roster
-        if roster is None or proof.signer is None or not proof.is_bound_to(message.message_id):
-            return False
-        if message.recipient not in (proof.signer, COMMAND_RECIPIENT):
-            return False
+    def _complete_proof(self, message: OutboxMessage, proof: StoredProof) -> StoredProof | None:
+        """Return `proof` with the roster's key and the bytes that it must sign, if its signer is eligible."""
+        roster, is_bls = self._roster, proof.scheme is ProofScheme.BLS12381
+        if roster is None or not proof.signer or message.recipient not in (proof.signer, COMMAND_RECIPIENT):
+            return None
         signer = roster.find_record(proof.signer)
-        if signer is None or (
-            proof.scheme is ProofScheme.BLS12381 and not roster.find_proof_key(signer.short_address)
-        ):
+        key = roster.find_proof_key(signer.short_address) if signer and is_bls else None
+        if signer is None or (is_bls and key is None):
             self.unverifiable_ids.add(message.message_id)
-            return False
-        is_recipient = message.recipient == signer.address or signer.role is Role.COORDINATOR
-        return is_recipient and proof.is_signed_by(signer, roster)
+            return None
+        if message.recipient != signer.address and signer.role is not Role.COORDINATOR:
+            return None
+        public_key = (proof.public_key or key.public_key) if key else signer.public_key[KEY_BYTES:]
+        if is_bls and not roster.has_proof_key(signer, public_key):
+            return None
+        signed_bytes = (get_share_signed_bytes if is_bls else get_signed_bytes)(message.message_id)
+        return proof._replace(signed_bytes=signed_bytes, public_key=public_key)
+
+
+def _select_valid_proofs(proofs: Sequence[StoredProof]) -> set[StoredProof]:
+    batch = [proof for proof in proofs if proof.scheme is ProofScheme.BLS12381 and not proof.cosigned]
+    pairs = tuple((proof.signature, Statement(proof.public_key, proof.signed_bytes)) for proof in batch)
+    valid_proofs = set(batch) if len(batch) > 1 and verify_batch(pairs) else set()
+    return valid_proofs | {
+        proof for proof in proofs if proof not in valid_proofs and proof.verify_signature()
+    }
 
 
 def is_end_attested(roster: Roster | None, end: Notice, author: bytes, source: bytes) -> bool:

@@ -39,6 +39,8 @@ from ridgemesh.radio.wire.routing_items import MESH_TIME_MAX_S
 _ATTACHMENT_QUERY_INTERVAL_S = 300.0
 _PEER_SILENCE_S = 1.5 * HEARTBEAT_INTERVAL_S
 _MESH_TIME_DELAY_MAX_S = 15.0
+_MESH_QUERY_COUNT_MAX = 16
+_CACHE_KIB = 16_384  # Of database pages. Each merge touches a random leaf of several indexes.
 _OUTAGE_DETECTION_S = 90.0  # A session stays ready for up to this long after the hub has lost its path.
 
 
@@ -65,6 +67,8 @@ class CoordinatorNode(BackboneEndpointNode):
         super().__init__(context, now_s, arbiter)
         membership = context.membership
         assert membership is not None and context.uplink is not None and context.endpoint is not None
+        self.messenger.store.execute_statement(f"PRAGMA cache_size=-{_CACHE_KIB}")
+        self.messenger.store.execute_statement("PRAGMA temp_store=MEMORY")  # For the savepoints' journal.
         roster, short_address = membership.roster, membership.short_address
         self._send_queue = SendQueue(self._session, context.uplink, self._send_log_datagram)
         self._channel = MemberChannel(
@@ -222,7 +226,10 @@ class CoordinatorNode(BackboneEndpointNode):
         if self._session.is_ready and self.messenger.context.host:
             self._mesh_query_due_s = now_s + MESH_READING_INTERVAL_S
             query = MESH_TIME_QUERY.pack(now_s)
-            self._channel.send_to_members(self._list_gateways(), MessageType.MESH_TIME, query, now_s)
+            gateways = self._list_gateways()
+            if len(gateways) > _MESH_QUERY_COUNT_MAX:  # Most share one timebase.
+                gateways = self._context.random.sample(gateways, _MESH_QUERY_COUNT_MAX)
+            self._channel.send_to_members(gateways, MessageType.MESH_TIME, query, now_s)
 
     def _receive_mesh_time(self, content: bytes, now_s: float) -> None:
         queried_at_s, timebase_id, mesh_time_s = MESH_TIME_ANSWER.unpack(content)

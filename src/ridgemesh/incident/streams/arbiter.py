@@ -37,7 +37,12 @@ class ArbitratingReplica(StreamReplica):
         super().__init__(
             messenger, sync, send_message, send_bulk, is_backlogged, is_uplink_registering, now_s
         )
-        self.leases = Leases(self._context.short_address, self._send_to_peers, self._context.get_utc_s)
+        self.leases = Leases(
+            self._context.short_address,
+            self._list_claim_recipients,
+            self._send_to_peers,
+            self._context.get_utc_s,
+        )
         self._send_claim = send_claim
         self._shared_outbox = messenger.get_shared_outbox()
         self._shared_outbox.record_handover(now_s)
@@ -124,7 +129,7 @@ class ArbitratingReplica(StreamReplica):
         super().handle_timer(now_s)
 
     def _handle_joining_peer(self, peer: int, now_s: float) -> None:
-        for claim in self.leases.list_claims(now_s):
+        for claim in self.leases.list_claims(peer, now_s):
             self._send_claim(peer, msgpack.encode(claim), now_s)
 
     def _update_state(self, now_s: float) -> None:
@@ -153,8 +158,13 @@ class ArbitratingReplica(StreamReplica):
         member = self._roster.find_record(author)
         return get_outbox_lease_id(member.short_address if member else 0)
 
-    def _send_to_peers(self, message: LeaseClaim | LeaseClock, now_s: float) -> None:
+    def _list_claim_recipients(self, now_s: float) -> list[int]:
+        """Return the online peers in ascending order, and then any that may not have replied yet."""
+        online_peers = self.publisher.list_online_peers(now_s)
+        is_known = now_s >= self._first_reply_deadline_s and not self.is_joining
+        return online_peers if is_known else list(dict.fromkeys(online_peers + self.list_peers()))
+
+    def _send_to_peers(self, peers: list[int], message: LeaseClaim | LeaseClock, now_s: float) -> None:
         content = msgpack.encode(message)
-        is_known = now_s >= self._first_reply_deadline_s and not self.is_joining  # Who is online.
-        for peer in self.publisher.list_online_peers(now_s) if is_known else self.list_peers():
+        for peer in peers:
             self._send_claim(peer, content, now_s)

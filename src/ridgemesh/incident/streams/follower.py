@@ -30,6 +30,9 @@ from ridgemesh.incident.streams.stream_log import StreamEntry, StreamLog
 
 _JOIN_INVENTORY_COUNT = 3  # Peers that were online have synchronized among themselves.
 _TIMEOUT_COUNT_MAX = 3
+# Pushes wait this long after a merge, for each peer beyond the second, to share a commit and a pairing check.
+_MERGE_INTERVAL_PER_PEER_S, _MERGE_INTERVAL_S_MAX = 0.05, 0.8
+_UNMERGED_ENTRY_COUNT_MAX = 128
 _IDLE_TIME_S = (
     2 * ROUTINE_DELAY_S
 )  # After this long without a change, a different digest is no push in transit.
@@ -48,7 +51,6 @@ class Follower:
     """Any method may raise `StorageError`, and a timeout then repeats the request."""
 
     def __init__(self, streams: StreamLog, publisher: Publisher, send_message: SendMessage) -> None:
-        self.timer_s = math.inf  # The deadline of the outstanding request.
         self.initial_timeout_s = 0.0
         self.has_failed = False  # The last peer with missing entries has stopped answering.
         self._streams, self._publisher, self._send_message = streams, publisher, send_message
@@ -59,14 +61,22 @@ class Follower:
         self._inventory_at_s = self._changed_at_s = -math.inf
         self._change_count = streams.change_count
         self._pushed_bytes: Counter[int] = Counter()  # By peer, since this node renewed its credit.
+        self._deadline_s = math.inf  # Of the outstanding request.
+        self._unmerged: list[StreamEntry] = []  # Pushed since the last merge.
+        self._pushed_runs: dict[int, Run] = {}  # What those pushes have offered, by peer.
+        self._first_pushed_at_s, self._merge_allowed_s = math.inf, -math.inf
+
+    @property
+    def timer_s(self) -> float:
+        return min(self._deadline_s, self._merge_allowed_s if self._pushed_runs else math.inf)
 
     @property
     def is_idle(self) -> bool:
-        return not self._offers
+        return not (self._offers or self._unmerged)
 
     def measure_lag_s(self, now_s: float) -> float:
         """Return how long ago the oldest entry that is still missing was offered."""
-        return now_s - min((offer.offered_at_s for offer in self._offers.values()), default=now_s)
+        return now_s - min(now_s, self._first_pushed_at_s, *(o.offered_at_s for o in self._offers.values()))
 
     def is_expected(self, run: Run) -> bool:
         """Return whether a peer will probably supply `run`."""
@@ -92,11 +102,12 @@ class Follower:
     def receive_push(self, peer: int, push: Push, now_s: float) -> None:
         stream_id = self._publisher.peers[peer].stream_id
         bodies = enumerate(push.bodies, push.end_sequence - len(push.bodies))
-        try:
-            self._streams.merge_entries([StreamEntry(stream_id, *item) for item in bodies if item[0] > 0])
-        finally:  # On a full disk, the log must still be known to lack them.
-            self._add_offer(peer, [Run(stream_id, 1, push.end_sequence)], now_s)
-            self._send_request(now_s)
+        self._unmerged += [StreamEntry(stream_id, *item) for item in bodies if item[0] > 0]
+        self._pushed_runs[peer] = Run(stream_id, 1, push.end_sequence)
+        self._first_pushed_at_s = min(self._first_pushed_at_s, now_s)
+        is_full = len(self._unmerged) >= _UNMERGED_ENTRY_COUNT_MAX
+        if push.request_id or is_full or now_s >= self._merge_allowed_s:
+            self._merge_pushes(now_s)
         self._pushed_bytes[peer] += PUSH_OVERHEAD_BYTES + sum(map(len, push.bodies))
         if push.request_id or 2 * self._pushed_bytes[peer] >= PUSH_CREDIT_BYTES:
             self._pushed_bytes[peer] = 0
@@ -113,30 +124,47 @@ class Follower:
         else:
             size_bytes, ids = sum(len(body) for _, _, body in response.entries), response.stream_ids
             link.record_response(response.request_id, size_bytes, now_s)
-            self._streams.merge_entries(
-                [
-                    StreamEntry(ids[i], sequence, body)
-                    for i, sequence, body in response.entries
-                    if i < len(ids)
-                ]
-            )
+            entries = [
+                StreamEntry(ids[i], number, body) for i, number, body in response.entries if i < len(ids)
+            ]
+            self._merge_entries(entries, now_s)
             if offer and is_current and not response.entries:  # The peer has lost them.
                 offer.streams.clear()
             elif offer and is_current and not self._streams.list_missing_runs(self._requested_runs):
                 offer.offered_at_s = now_s - measure_request_age_s(response.request_id, now_s)
         if is_current:
-            self.timer_s, self.has_failed = math.inf, False
+            self._deadline_s, self.has_failed = math.inf, False
         self._send_request(now_s)
 
     def handle_timer(self, now_s: float) -> None:
-        if now_s >= self.timer_s:
-            self.timer_s, peer = math.inf, self._request[0]
+        if self._pushed_runs and now_s >= self._merge_allowed_s:
+            self._merge_pushes(now_s)
+        if now_s >= self._deadline_s:
+            self._deadline_s, peer = math.inf, self._request[0]
             link = self._publisher.peers[peer].link
             link.record_timeout()
             if link.timeout_count >= _TIMEOUT_COUNT_MAX and peer in self._offers:
                 del self._offers[peer]
                 self.has_failed = True
             self._send_request(now_s)
+
+    def _merge_pushes(self, now_s: float) -> None:
+        try:
+            self._merge_entries([], now_s)
+        finally:
+            self._send_request(now_s)
+
+    def _merge_entries(self, fetched_entries: list[StreamEntry], now_s: float) -> None:
+        """Merge the pushed entries too."""
+        entries, runs = fetched_entries + self._unmerged, self._pushed_runs
+        self._unmerged, self._pushed_runs, self._first_pushed_at_s = [], {}, math.inf
+        interval_s = _MERGE_INTERVAL_PER_PEER_S * (len(self._publisher.peers) - 2)
+        self._merge_allowed_s = now_s + min(interval_s, _MERGE_INTERVAL_S_MAX)
+        try:
+            self._streams.merge_entries(entries)
+        finally:  # On a full disk, the log must still be known to lack them.
+            for peer, run in runs.items():
+                self._add_offer(peer, [run], now_s)
 
     def _needs_inventory(self, heartbeat: Heartbeat, was_offline: bool, now_s: float) -> bool:
         """The digests of busy logs always differ, so those are compared only at intervals."""
@@ -167,7 +195,7 @@ class Follower:
         return sorted(runs, key=lambda run: (run.stream_id[ADDRESS_BYTES:], run.end_sequence), reverse=True)
 
     def _send_request(self, now_s: float) -> None:
-        if self.timer_s < math.inf:
+        if self._deadline_s < math.inf or self._unmerged:  # Those may be all that is missing.
             return
         for peer, offer in list(self._offers.items()):
             del self._offers[peer]
@@ -175,7 +203,7 @@ class Follower:
             if runs or offer.digest is not None:
                 self._offers[peer], link = offer, self._publisher.peers[peer].link
                 request_id, self._requested_runs = create_request_id(now_s), runs
-                self._request, self.timer_s = (
+                self._request, self._deadline_s = (
                     (peer, request_id),
                     now_s + link.get_timeout_s(self.initial_timeout_s),
                 )

@@ -31,6 +31,7 @@ _HEARTBEAT_PEER_COUNT_MAX = 20  # Of those online, and of the others, so the tra
 _PUSH_INTERVAL_S, _PUSH_INTERVAL_PER_PEER_S = 0.02, 0.005
 _PUSHED_ENTRY_COUNT_MAX = 100
 _TAIL_PROBE_DELAY_S = 8.0  # Nothing else would reveal the loss of the last push before a heartbeat.
+_TAIL_PROBE_PEER_COUNT_MAX = 4  # With more peers, their heartbeats are frequent enough to reveal it.
 _FETCH_BYTES_MAX = 65_536
 
 
@@ -72,9 +73,9 @@ class Publisher:
 
     def list_online_peers(self, now_s: float) -> list[int]:
         """In a large roster, each peer gets a heartbeat less often."""
-        peers = self._list_peers()
-        timeout_s = PEER_TIMEOUT_S * math.ceil(len(self.peers) / _HEARTBEAT_PEER_COUNT_MAX)
-        return [p for p in peers if p in self.peers and now_s < self.peers[p].heard_at_s + timeout_s]
+        peers = self.peers
+        timeout_s = PEER_TIMEOUT_S * math.ceil(len(peers) / _HEARTBEAT_PEER_COUNT_MAX)
+        return [p for p in self._list_peers() if p in peers and now_s < peers[p].heard_at_s + timeout_s]
 
     def compute_digest(self) -> int:
         return crc32(self._streams.get_bucket_digests())
@@ -177,6 +178,8 @@ class Publisher:
         self._push_due_s = now_s + _TAIL_PROBE_DELAY_S if is_urgent else math.inf
         self._pushed_end, self._pushed_at_s = streams.own_end, now_s
         peers = self.list_online_peers(now_s)
+        if run.first_sequence == run.end_sequence and not request_id:
+            del peers[_TAIL_PROBE_PEER_COUNT_MAX:]
         is_short = run.end_sequence - run.first_sequence <= _PUSHED_ENTRY_COUNT_MAX
         bodies = streams.read_bodies(run) if is_short and peers else []
         if sum(map(len, bodies)) > PUSH_CREDIT_BYTES:

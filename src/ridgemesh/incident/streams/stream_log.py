@@ -7,6 +7,7 @@ A row is *settled* once another stream or a gateway has it. The next incarnation
 and so also those of an earlier release, of a recovery, and of a crash before their numbering.
 """
 
+import struct
 from collections import OrderedDict
 from collections.abc import Callable, Iterable, Sequence
 from functools import partial
@@ -28,6 +29,7 @@ from ridgemesh.messaging.store.log_rows import LogRow
 BUCKET_COUNT = 64
 BUCKET_DIGEST_BYTES = 4
 
+_BUCKET_DIGESTS = struct.Struct(f">{BUCKET_COUNT}I")
 _SETTLED_NUMBER, _SETTLED_ID = 0, b"settled rows"  # Saved like a stream, with row ids for sequence numbers.
 _ADOPTED_ROW_COUNT_MAX = 1000  # In one transaction.
 _READ_ENTRY_COUNT = 64
@@ -93,7 +95,7 @@ class StreamLog:
 
     def get_bucket_digests(self) -> bytes:
         """Two logs hold the same entries of a bucket's streams if its digest is equal."""
-        return b"".join(digest.to_bytes(BUCKET_DIGEST_BYTES) for digest in self._bucket_digests)
+        return _BUCKET_DIGESTS.pack(*self._bucket_digests)
 
     def list_missing_runs(self, runs: Iterable[Run]) -> list[Run]:
         return [
