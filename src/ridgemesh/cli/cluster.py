@@ -78,6 +78,7 @@ def command(
     from ridgemesh.daemon.service import configure_logging
     from ridgemesh.testbed.cluster.run import run_cluster, run_controller, run_shard
     from ridgemesh.testbed.cluster.shard_protocol import ShardPlan
+    from ridgemesh.testbed.sim.scheduler import configure_fast_execution
 
     _check_shard_options(shard_index, shard_count, controller, hubs)
     hub_addresses = [parse_tcp_address(hub) for hub in hubs]
@@ -87,6 +88,7 @@ def command(
         raise click.UsageError("only `ridgemesh sim` can replay a scenario with given_plan")
     check_output_paths([scenario_path], [trace_path])
     trace_file = open_output(trace_path)
+    click.get_current_context().with_resource(configure_fast_execution())
     if controller is None or shard_count is None:
         click.echo(f"Starting {len(scenario.roles)} nodes", err=True)
         report = asyncio.run(run_cluster(scenario, trace_file, is_plain_tnc, hub_addresses, _print_progress))

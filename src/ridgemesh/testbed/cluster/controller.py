@@ -78,7 +78,7 @@ class Controller:
         self.record.monitor_process(create_task)
 
         def accept_connection(reader: asyncio.StreamReader, writer: asyncio.StreamWriter) -> None:
-            connection = ShardConnection(self._plan.scenario, reader, writer, self.scheduler)
+            connection = ShardConnection(reader, writer, self.scheduler)
             create_task(connection.send_heartbeats())
             create_task(self._serve_connection(connection))
 
@@ -144,7 +144,6 @@ class Controller:
         if len(self._shards) == self._plan.shard_count - 1:
             self._all_joined.set()
         async for message in messages:
-            self.scheduler.advance_clock()
             self._handle_message(shard, message)
         if not self._all_joined.is_set():
             del self._shards[shard.index]
@@ -153,18 +152,16 @@ class Controller:
         shard.disconnected.set()
 
     def _handle_message(self, shard: _JoinedShard, message: list[Any]) -> None:
-        recorder, modems = self._monitor.recorder, self._monitor.medium.modems
+        modems = self._monitor.medium.modems
         match message:
-            case [ShardMessageType.UPLINK_PACKET, *arguments]:
-                recorder.boundary.record_uplink_packet(*arguments)
+            case [ShardMessageType.RECORD, data]:
+                self.record.apply_shard_call(data)
             case [ShardMessageType.TRANSMIT_FRAME, name, frame]:
                 modems[name].transmit_frame(frame)
             case [ShardMessageType.TUNE_FREQUENCY, name, frequency]:
                 modems[name].tune_frequency(frequency)
             case [ShardMessageType.CONFIGURE_ACCESS, name, *settings]:
                 modems[name].configure_access(*settings)
-            case [ShardMessageType.RECORD, method, arguments, keywords] if method.startswith("record_"):
-                getattr(recorder, method)(*arguments, **keywords)
             case [ShardMessageType.POWER_ON, name]:
                 modems[name].power_on(_RemoteHost(name, shard.connection))
             case [ShardMessageType.POWER_OFF, name]:

@@ -10,6 +10,7 @@ from typing import Any, TextIO, cast
 
 from ridgemesh.messaging.store.database import open_database
 from ridgemesh.messaging.store.messages import MessageStore
+from ridgemesh.testbed.cluster.recorder_calls import apply_recorder_call
 from ridgemesh.testbed.cluster.run_context import RunContext
 from ridgemesh.testbed.cluster.tasks import TaskFactory
 from ridgemesh.testbed.cluster.worker import MethodProxy, Worker
@@ -49,6 +50,9 @@ class RecordProcess:
     def report_progress(self) -> None:
         self._worker.send_call("report_progress")
 
+    def apply_shard_call(self, data: bytes) -> None:
+        self._worker.send_call("apply_shard_call", data)
+
     def audit_database(self, name: str, compressed_database: bytes) -> None:
         self._worker.send_call("audit_database", name, compressed_database)
 
@@ -79,6 +83,8 @@ class _RunRecord:
         self._trace_file = trace_file
         self._report_progress = report_progress
         self.recorder = self._monitor.recorder
+        events_by_index = {event.index: event for event in scenario.events}
+        self.apply_shard_call = partial(apply_recorder_call, self.recorder, events_by_index)
 
     def report_progress(self) -> None:
         self._report_progress(self._monitor)

@@ -56,8 +56,11 @@ class RealTimeScheduler(VirtualScheduler):
         due_s = self.find_next_time_s()
         self.lag_max_s = max(self.lag_max_s, elapsed_s - due_s)
         self._late_s += max(0, elapsed_s - max(due_s + self.lag_tolerance_s, self._warmup_s))
+        if elapsed_s < due_s and self._timer is not None:
+            self.now_s = elapsed_s
+            return
         self._deadline_s = -math.inf
-        self.run_until(min(elapsed_s, self._end_s))
+        self.run_callbacks(min(elapsed_s, self._end_s))
         if not self.finished.is_set():
             self._set_timer(self.find_next_time_s())
 
@@ -66,4 +69,8 @@ class RealTimeScheduler(VirtualScheduler):
         if self._timer is not None:
             self._timer.cancel()
         self._deadline_s = deadline_s
-        self._timer = self._loop.call_at(self._origin_s + deadline_s, self.advance_clock)
+        self._timer = self._loop.call_at(self._origin_s + deadline_s, self._handle_timer)
+
+    def _handle_timer(self) -> None:
+        self._timer = None
+        self.advance_clock()

@@ -3,16 +3,16 @@
 import asyncio
 import gc
 import sqlite3
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 from contextlib import ExitStack, suppress
 from typing import Protocol, cast
 
-from ridgemesh.backbone.packet import BackbonePacket
 from ridgemesh.core.errors import InputError
 from ridgemesh.node.config import RADIO_ROLES, TcpAddress
 from ridgemesh.testbed.cluster.connect import connect_with_retries
 from ridgemesh.testbed.cluster.process_driver import ProcessDriver
 from ridgemesh.testbed.cluster.processes import ForkClient
+from ridgemesh.testbed.cluster.recorder_calls import encode_recorder_call
 from ridgemesh.testbed.cluster.run_context import create_run_context
 from ridgemesh.testbed.cluster.run_record import compress_database
 from ridgemesh.testbed.cluster.shard_protocol import (
@@ -23,6 +23,7 @@ from ridgemesh.testbed.cluster.shard_protocol import (
     ShardPlan,
 )
 from ridgemesh.testbed.cluster.tasks import TaskFactory
+from ridgemesh.testbed.cluster.worker import MethodProxy
 from ridgemesh.testbed.recorder import Recorder
 from ridgemesh.testbed.replayer import EventReplayer
 from ridgemesh.testbed.sim.backbone_network import BackboneNetwork
@@ -69,22 +70,6 @@ class _RemoteModem:
         self.persistence, self.slot_s, self.full_duplex = DEFAULT_PERSISTENCE, DEFAULT_SLOT_S, False
 
 
-class _RemoteRecorder:
-    """A proxy of the controller's `Recorder`, whose `record_` methods return nothing. An `UplinkObserver`."""
-
-    def __init__(self, send_message: _MessageSender) -> None:
-        self._send_to_controller = send_message
-
-    def __getattr__(self, method_name: str) -> Callable[..., None]:
-        def call_method(*arguments: object, **keywords: object) -> None:
-            self._send_to_controller(ShardMessageType.RECORD, method_name, list(arguments), keywords)
-
-        return call_method
-
-    def record_uplink_packet(self, name: str, packet: BackbonePacket, is_outbound: bool) -> None:
-        self._send_to_controller(ShardMessageType.UPLINK_PACKET, name, packet, is_outbound)
-
-
 class Shard(ProcessDriver):
     def __init__(
         self,
@@ -106,9 +91,10 @@ class Shard(ProcessDriver):
             for name in names
             if scenario.roles[name] in RADIO_ROLES
         }
-        recorder = _RemoteRecorder(self._send_to_controller)
+        recorder = cast(Recorder, MethodProxy(self._send_recorder_call))
         backbones = [
-            BackboneNetwork(scenario, self.scheduler, factory, recorder) for factory in self.hub_factories
+            BackboneNetwork(scenario, self.scheduler, factory, recorder.boundary)
+            for factory in self.hub_factories
         ]
         self.runner = EventReplayer(
             scenario,
@@ -116,7 +102,7 @@ class Shard(ProcessDriver):
             self.scheduler,
             self,
             names,
-            cast(Recorder, recorder),
+            recorder,
             self._modems,
             backbones,
         )
@@ -125,7 +111,7 @@ class Shard(ProcessDriver):
         await super().prepare_nodes(resources)
         digest = self._plan.digest
         streams = await connect_with_retries("shard 0", self._plan.controller_address, JOIN_TIMEOUT_S)
-        self._connection = ShardConnection(self.scenario, *streams, self.scheduler)
+        self._connection = ShardConnection(*streams, self.scheduler)
         resources.callback(self._connection.close)
         gc.freeze()  # A collection that scans the scenario would delay frames.
         self._send_to_controller(ShardMessageType.JOIN, self._index, digest)
@@ -154,6 +140,9 @@ class Shard(ProcessDriver):
 
     def _audit_database(self, name: str, database: sqlite3.Connection) -> None:
         self._send_to_controller(ShardMessageType.DATABASE, name, compress_database(database))
+
+    def _send_recorder_call(self, path: str, /, *arguments: object, **keywords: object) -> None:
+        self._send_to_controller(ShardMessageType.RECORD, encode_recorder_call(path, *arguments, **keywords))
 
     def _send_to_controller(self, message_type: ShardMessageType, *arguments: object) -> None:
         self._connection.send_message(message_type, *arguments)

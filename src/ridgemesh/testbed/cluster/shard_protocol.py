@@ -15,17 +15,15 @@ from typing import Any
 
 import msgpack
 
-from ridgemesh.backbone.packet import BackbonePacket, parse_packet
 from ridgemesh.node.config import TcpAddress
 from ridgemesh.testbed.cluster.scheduler import RealTimeScheduler
-from ridgemesh.testbed.scenario.model import Event, Scenario
+from ridgemesh.testbed.scenario.model import Scenario
 
 HEARTBEAT_INTERVAL_S = 1
 MISSED_HEARTBEAT_COUNT_MAX = 15
 JOIN_TIMEOUT_S = 600
 
 _READ_SIZE_BYTES = 2**16
-_EVENT_CODE, _PACKET_CODE = range(2)
 
 
 class ShardMessageType(IntEnum):
@@ -39,8 +37,7 @@ class ShardMessageType(IntEnum):
     CONFIGURE_ACCESS = auto()  # node name, then as `SimulatedModem.configure_access`
     TRANSMIT_FRAME = auto()  # node name, frame
     TUNE_FREQUENCY = auto()  # node name, frequency
-    RECORD = auto()  # name of a `Recorder` method, its positional and its keyword arguments
-    UPLINK_PACKET = auto()  # as `UplinkObserver.record_uplink_packet`
+    RECORD = auto()  # a call of the `Recorder`, from `encode_recorder_call`
     DATABASE = auto()  # node name, its compressed SQLite database
     FINISH = auto()  # the fields of `ProcessMetrics`
     # From the controller:
@@ -67,27 +64,15 @@ class ShardPlan:
         return sorted(roles, key=roles.__getitem__)[shard_index - 1 :: self.shard_count - 1]
 
 
-def _encode_object(value: object) -> object:
-    if isinstance(value, Event):
-        return msgpack.ExtType(_EVENT_CODE, value.index.to_bytes(4))
-    assert isinstance(value, BackbonePacket), f"cannot encode {value!r}"
-    return msgpack.ExtType(_PACKET_CODE, value.encode())
-
-
 class ShardConnection:
     """Either end of a connection. Messages of one event loop turn share a write."""
 
     def __init__(
-        self,
-        scenario: Scenario,
-        reader: asyncio.StreamReader,
-        writer: asyncio.StreamWriter,
-        scheduler: RealTimeScheduler,
+        self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter, scheduler: RealTimeScheduler
     ) -> None:
-        self._events = {event.index: event for event in scenario.events}
         self._reader = reader
         self._writer = writer
-        self._packer = msgpack.Packer(default=_encode_object, strict_types=True)
+        self._packer = msgpack.Packer()
         self._unsent_messages: list[bytes] = []
         self._scheduler = scheduler
         self._loop = asyncio.get_running_loop()
@@ -107,10 +92,11 @@ class ShardConnection:
 
     async def receive_messages(self) -> AsyncIterator[list[Any]]:
         """Yield messages until the connection ends, is silent for too many heartbeats, or is no msgpack."""
-        unpacker = msgpack.Unpacker(ext_hook=self._decode_object)
+        unpacker = msgpack.Unpacker()
         try:
             while data := await self._reader.read(_READ_SIZE_BYTES):
                 self._missed_count = 0
+                self._scheduler.advance_clock()
                 unpacker.feed(data)
                 for message in unpacker:
                     match message:
@@ -147,6 +133,3 @@ class ShardConnection:
         if not self._writer.is_closing():
             self._writer.write(b"".join(self._unsent_messages))
         self._unsent_messages.clear()
-
-    def _decode_object(self, code: int, data: bytes) -> Event | BackbonePacket | None:
-        return self._events.get(int.from_bytes(data)) if code == _EVENT_CODE else parse_packet(data)

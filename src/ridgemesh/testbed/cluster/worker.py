@@ -10,20 +10,23 @@ from contextlib import ExitStack, suppress
 from operator import attrgetter
 from typing import Any
 
-from ridgemesh.testbed.sim.scheduler import Scheduler, VirtualScheduler
+from ridgemesh.testbed.sim.scheduler import Scheduler, VirtualScheduler, configure_fast_execution
 
 _Call = tuple[float, str, tuple[object, ...], dict[str, object]]  # Scenario time, method, arguments.
 _LAST_CALL = ""
+_FLUSH_INTERVAL_S = 0.02  # A write for each turn of the event loop would cost more than the calls.
 
 
 class MethodProxy:
     """Passes the dotted name and the arguments of each method call to `send_call`. Calls return None."""
 
-    def __init__(self, send_call: Callable[..., None], path: str) -> None:
+    def __init__(self, send_call: Callable[..., None], path: str = "") -> None:
         self._send_call, self._path = send_call, path
 
     def __getattr__(self, name: str) -> "MethodProxy":
-        return MethodProxy(self._send_call, f"{self._path}.{name}")
+        proxy = MethodProxy(self._send_call, f"{self._path}.{name}".removeprefix("."))
+        setattr(self, name, proxy)
+        return proxy
 
     def __call__(self, *arguments: object, **keywords: object) -> None:
         self._send_call(self._path, *arguments, **keywords)
@@ -55,7 +58,7 @@ class Worker:
 
     def send_call(self, path: str, /, *arguments: object, **keywords: object) -> None:
         if not self._unsent_calls:
-            asyncio.get_running_loop().call_soon(self._flush_calls)
+            asyncio.get_running_loop().call_later(_FLUSH_INTERVAL_S, self._flush_calls)
         self._unsent_calls.append((self._scheduler.now_s, path, arguments, keywords))
 
     def send_last_call(self, path: str, /, *arguments: object) -> None:
@@ -76,10 +79,15 @@ class Worker:
         signal.signal(signal.SIGINT, signal.SIG_IGN)
         scheduler = VirtualScheduler()
         target = self._create_target(scheduler)
-        with connection, connection.makefile("rb") as file, suppress(EOFError, pickle.UnpicklingError):
+        with (
+            connection,
+            connection.makefile("rb") as file,
+            suppress(EOFError, pickle.UnpicklingError),
+            configure_fast_execution(),
+        ):
             while True:
                 for time_s, path, arguments, keywords in pickle.load(file):
-                    scheduler.run_until(time_s)
+                    scheduler.run_callbacks(time_s)
                     if path == _LAST_CALL:
                         result = attrgetter(arguments[0])(target)(*arguments[1:])
                         return connection.sendall(pickle.dumps(result))

@@ -21,6 +21,18 @@ _PREPENDED_SEQUENCE_START = -(2**29)
 _Entry = tuple[float, int, Callable[..., object], tuple[Any, ...]]
 
 
+@contextmanager
+def configure_fast_execution() -> Iterator[None]:
+    """Enable the result caches, and collect garbage less often."""
+    gc_thresholds = gc.get_threshold()
+    gc.set_threshold(_GC_ALLOCATION_THRESHOLD)
+    try:
+        with enable_result_caches():
+            yield
+    finally:
+        gc.set_threshold(*gc_thresholds)
+
+
 class Scheduler(Protocol):
     """Runs callbacks in scenario time: seconds since all nodes were powered on."""
 
@@ -79,15 +91,13 @@ class VirtualScheduler:
         return self._queue[0][0]
 
     def run_until(self, end_s: float) -> None:
+        with configure_fast_execution():
+            self.run_callbacks(end_s)
+
+    def run_callbacks(self, end_s: float) -> None:
         """Run every callback that is due up to and including `end_s`."""
         queue = self._queue
-        gc_thresholds = gc.get_threshold()
-        gc.set_threshold(_GC_ALLOCATION_THRESHOLD)
-        try:
-            with enable_result_caches():
-                while (queue[0][0] if queue else self.find_next_time_s()) <= end_s:
-                    self.now_s, _, callback, args = heappop(queue)
-                    callback(*args)
-        finally:
-            gc.set_threshold(*gc_thresholds)
+        while (queue[0][0] if queue else self.find_next_time_s()) <= end_s:
+            self.now_s, _, callback, args = heappop(queue)
+            callback(*args)
         self.now_s = max(self.now_s, end_s)
