@@ -224,3 +224,11 @@ and 1.5 to 1.9 s after encoding it once and making roster lookups cheaper. A 32 
 memory halved the time in `INSERT` but left the request at 1.1 to 1.3 s (store of 700,000 messages, three alternating
 runs), and were dropped. Committing in parts would free the event loop, but a crash could then leave a call-out that
 omits members.
+
+## The region with cells and the stream log
+
+**Question.** Do 6,700 real processes prove 97% of 100,000 messages an hour to `command` in time, on eight frequencies, and 95% of 40,000 on one? What happens when a machine and a hub are then lost, and where does the time go?
+
+One machine cannot answer it. A district on real processes takes about 1.5 cores, and each of 200 coordinators follows all 28 messages a second at about 4.5 ms each, which makes 40 cores before any slack.
+Cells also need hosts that answer within 35 ms, and the simulator hid the last collapse, because its hosts and hubs are infinitely fast.
+The smallest adequate cluster is therefore 12 machines of 6 cores for the nodes, one of 4 for the radio model and the checker, and two of 2 for the hubs.
