@@ -11,12 +11,11 @@ from ridgemesh.backbone.packet import BackbonePacket
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.crypto.stored_proof import ProofFields, StoredProof, parse_proof_fields
 from ridgemesh.messaging.model import EventKind, InboxMessage, MessageEvent, Notice
-from ridgemesh.messaging.store.messages import MessageStore
 from ridgemesh.node.config import ROUTER_ROLES
 from ridgemesh.radio.wire.frame import measure_frame
 from ridgemesh.testbed.checker.boundary import BoundaryChecker
 from ridgemesh.testbed.checker.context import CheckContext
-from ridgemesh.testbed.checker.messages import MessageChecker, get_shown_id, is_same_content
+from ridgemesh.testbed.checker.messages import Mailboxes, MessageChecker, get_shown_id, is_same_content
 from ridgemesh.testbed.checker.state import StateChecker
 from ridgemesh.testbed.report.airtime import RadioTimeCounter
 from ridgemesh.testbed.report.critical_path import MessagePath, PathFinder
@@ -229,8 +228,9 @@ class Recorder:
             self.violation_times_s[promise, name, detail] = self._scheduler.now_s
             self._write_trace(name, "violation", promise=promise, detail=detail)
 
-    def audit_store(self, name: str, store: MessageStore) -> None:
-        self.messages.audit_store(name, store)
+    def record_mailboxes(self, name: str, mailboxes: Mailboxes) -> None:
+        """Audit the disk of an endpoint at the end of the run."""
+        self.messages.audit_mailboxes(name, mailboxes)
 
     def find_paths(self) -> list[MessagePath]:
         """Return the critical path of each measured message. This requires the scenario's `has_breakdown`."""

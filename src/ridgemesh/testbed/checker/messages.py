@@ -2,11 +2,12 @@
 
 from collections import Counter, defaultdict
 from dataclasses import dataclass, field
+from typing import TypedDict
 
 from ridgemesh.crypto.proof import get_share_signed_bytes
 from ridgemesh.crypto.roster import Role
 from ridgemesh.crypto.stored_proof import ProofScheme, StoredProof
-from ridgemesh.messaging.model import InboxMessage, MessageStatus, Notice, NoticeKind
+from ridgemesh.messaging.model import InboxMessage, MessageStatus, Notice, NoticeKind, OutboxMessage
 from ridgemesh.messaging.store.messages import MessageStore
 from ridgemesh.testbed.checker.context import CheckContext
 from ridgemesh.testbed.scenario.model import SendEvent
@@ -17,6 +18,7 @@ CLOCK_TOLERANCE_S = 2.0
 EVENT_DELAY_S_MAX = 5.0
 
 _BOUND_ID_BYTES_MIN = 16
+_ROW_COUNT_MAX = 2**62
 _LOCATION_TOLERANCES = {"lat": 1e-5, "lon": 1e-5, "altitude_m": 1, "accuracy_m": 1}
 
 
@@ -48,6 +50,38 @@ def get_shown_id(message: InboxMessage) -> bytes:
     content = message.content
     is_sos = isinstance(content, Notice) and content.kind is NoticeKind.SOS
     return content.notice_id if isinstance(content, Notice) and is_sos else message.message_id
+
+
+class StoredOutcome(TypedDict):
+    status: str
+    has_proof: bool
+
+
+class Mailboxes(TypedDict):
+    """What the audit needs of a node's disk. It is small enough to send to another machine."""
+
+    inbox_ids: list[bytes]  # From `get_shown_id`, one for each row.
+    outbox: dict[bytes, StoredOutcome]  # By message id.
+
+
+def list_mailboxes(store: MessageStore) -> tuple[list[InboxMessage], list[OutboxMessage]]:
+    """Return the whole inbox and outbox, as the node's user would list them."""
+    return (
+        store.list_inbox(limit=_ROW_COUNT_MAX, after_row_id=0),
+        store.list_outbox(limit=_ROW_COUNT_MAX, after_row_id=0),
+    )
+
+
+def summarize_mailboxes(inbox: list[InboxMessage], outbox: list[OutboxMessage]) -> Mailboxes:
+    return Mailboxes(
+        inbox_ids=list(map(get_shown_id, inbox)),
+        outbox={
+            message.message_id: StoredOutcome(
+                status=message.status.value, has_proof=message.signature is not None
+            )
+            for message in outbox
+        },
+    )
 
 
 def is_same_content(sent: str | dict[str, float], shown: str | dict[str, float]) -> bool:
@@ -147,26 +181,23 @@ class MessageChecker:
         if self._check_pending(record, name):
             record.failed_at_s = now_s
 
-    def audit_store(self, name: str, store: MessageStore) -> None:
-        """Compare the inbox and outbox of `name`, as its user would list them, with the events."""
-        inbox_counts: Counter[bytes] = Counter()
-        row_id = 0
-        while page := store.list_inbox(after_row_id=row_id):
-            inbox_counts.update(map(get_shown_id, page))
-            row_id = page[-1].row_id
+    def audit_mailboxes(self, name: str, mailboxes: Mailboxes) -> None:
+        """Compare the inbox and outbox of `name` with the events."""
+        inbox_counts, outbox = Counter(mailboxes["inbox_ids"]), mailboxes["outbox"]
         for record in self._records_by_node[name].values():
             is_confirmed = name in record.shown_times_s or name == record.signer
             copy_count = inbox_counts[record.shown_id]
             if is_confirmed and copy_count != 1:
                 self._record_violation("P1", name, record, f"is in the inbox {copy_count} times")
             if name == record.event.sender:
-                message = store.get_outbox_message(record.message_id)
+                message = outbox.get(record.message_id)
                 if message is None:
                     self._record_violation("P2", name, record, "is missing from the outbox")
-                elif record.delivered_at_s is not None and message.signature is None:
+                elif record.delivered_at_s is not None and not message["has_proof"]:
                     self._record_violation("P1", name, record, "was delivered, but its proof is not stored")
-                elif record.failed_at_s is not None and message.status is not MessageStatus.FAILED:
-                    self._record_violation("P2", name, record, f"failed, but is stored as {message.status}")
+                elif record.failed_at_s is not None and message["status"] != MessageStatus.FAILED:
+                    detail = f"failed, but is stored as {message['status']}"
+                    self._record_violation("P2", name, record, detail)
 
     def check_deadlines(self) -> None:
         now_s = self._context.scheduler.now_s

@@ -104,7 +104,7 @@ class Controller:
             shard.connection.send_message(ShardMessageType.STARTED)
 
     async def finish_run(self) -> dict[str, Any]:
-        """Wait for the shards' databases and return the report."""
+        """Wait for the shards' mailboxes and return the report."""
         shards = [shard for _, shard in sorted(self._shards.items())]
         for shard in shards:
             await shard.disconnected.wait()
@@ -166,8 +166,6 @@ class Controller:
                 modems[name].power_on(_RemoteHost(name, shard.connection))
             case [ShardMessageType.POWER_OFF, name]:
                 modems[name].power_off()
-            case [ShardMessageType.DATABASE, name, data]:
-                self.record.audit_database(name, data)
             case [ShardMessageType.FINISH, *fields]:
                 shard.metrics = ProcessMetrics(*fields)
                 shard.connection.close()

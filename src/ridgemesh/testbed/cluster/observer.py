@@ -21,8 +21,7 @@ from ridgemesh.messaging.model import EventKind, MessageStatus
 from ridgemesh.messaging.store.database import open_database
 from ridgemesh.messaging.store.messages import MessageStore
 from ridgemesh.node.layout import NodeLayout
-
-_ROW_COUNT_MAX = 2**62
+from ridgemesh.testbed.checker.messages import Mailboxes, list_mailboxes, summarize_mailboxes
 
 
 def _get_event_key(event: EventRecord) -> tuple[str, int, str]:
@@ -92,16 +91,12 @@ class EndpointObserver:
         if not self._stop_requested.is_set():
             self._loop.call_soon_threadsafe(callback, *arguments)
 
-    def merge_stored_events(self, audit_database: Callable[[sqlite3.Connection], None] | None = None) -> None:
-        """Record what the stopped node committed but did not emit, then call `audit_database`."""
+    def merge_stored_events(self) -> Mailboxes:
+        """Record what the stopped node committed but did not emit, and return what its disk holds."""
         with self._open_database_copy() as database:
-            store = MessageStore(database)
-            self._merger.merge_listing(
-                map(create_inbox_record, store.list_inbox(limit=_ROW_COUNT_MAX, after_row_id=0)),
-                map(create_outbox_record, store.list_outbox(limit=_ROW_COUNT_MAX, after_row_id=0)),
-            )
-            if audit_database is not None:
-                audit_database(database)
+            inbox, outbox = list_mailboxes(MessageStore(database))
+        self._merger.merge_listing(map(create_inbox_record, inbox), map(create_outbox_record, outbox))
+        return summarize_mailboxes(inbox, outbox)
 
     @contextmanager
     def _open_database_copy(self) -> Iterator[sqlite3.Connection]:

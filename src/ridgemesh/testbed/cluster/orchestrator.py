@@ -1,7 +1,6 @@
 """A whole scenario on one machine: node processes around one radio medium, backbone and recorder."""
 
 import gc
-import sqlite3
 import time
 from collections.abc import Sequence
 from typing import Any, TextIO
@@ -10,7 +9,7 @@ from ridgemesh.node.config import TcpAddress
 from ridgemesh.testbed.cluster.process_driver import ProcessDriver
 from ridgemesh.testbed.cluster.processes import ForkClient
 from ridgemesh.testbed.cluster.run_context import RunContext
-from ridgemesh.testbed.cluster.run_record import RecordProcess, compress_database
+from ridgemesh.testbed.cluster.run_record import RecordProcess
 from ridgemesh.testbed.cluster.tasks import TaskFactory
 from ridgemesh.testbed.recorder import Recorder
 from ridgemesh.testbed.runner import ScenarioRunner
@@ -68,9 +67,6 @@ class BenchmarkCluster(Cluster):
     def start_nodes(self) -> None:
         gc.freeze()  # A collection that scans the medium would delay frames.
         super().start_nodes()
-
-    def _audit_database(self, name: str, database: sqlite3.Connection) -> None:
-        self._record.audit_database(name, compress_database(database))
 
     async def _create_report(self) -> dict[str, Any]:
         return self.runner.add_backbone_bytes(await self._record.finish_run(self.runner.medium))

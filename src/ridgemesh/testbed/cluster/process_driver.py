@@ -3,7 +3,6 @@
 import asyncio
 import resource
 import shutil
-import sqlite3
 import time
 from collections import Counter
 from collections.abc import Awaitable, Callable, Sequence
@@ -20,7 +19,6 @@ from ridgemesh.daemon.incident_schema import GroupRequest, SosRequest
 from ridgemesh.daemon.schema import EventRecord, SendRequest
 from ridgemesh.daemon.watchdog import WATCHDOG_SIGNAL
 from ridgemesh.messaging.model import EventKind, NoticeKind
-from ridgemesh.messaging.store.messages import MessageStore
 from ridgemesh.node.config import ENDPOINT_ROLES, RADIO_ROLES, UPLINK_ROLES, ModemAddress, TcpAddress
 from ridgemesh.node.layout import NodeLayout
 from ridgemesh.testbed.cluster.backbone_server import ExternalHub, UplinkConnection, monitor_hub
@@ -128,7 +126,7 @@ class ProcessDriver:
         await asyncio.gather(*(self._run_operation(p, p.kill_process) for p in self._distinct_processes))
         for name, observer in self._observers.items():
             observer.stop_observing()
-            observer.merge_stored_events(partial(self._audit_database, name))
+            self.runner.recorder.record_mailboxes(name, observer.merge_stored_events())
             await asyncio.sleep(0)
         pss_bytes = {
             name: process.peak_pss_bytes // len(process.directories)
@@ -150,9 +148,6 @@ class ProcessDriver:
             dict(sum((backbone.dropped_packet_counts for backbone in backbones), Counter[str]())),
             sum(backbone.dropped_load_bytes for backbone in backbones),
         )
-
-    def _audit_database(self, name: str, database: sqlite3.Connection) -> None:
-        self.runner.recorder.audit_store(name, MessageStore(database))
 
     async def _monitor_usage(self) -> None:
         while True:

@@ -1,15 +1,11 @@
 """The recorder and promise checker of a real-time run, in their own process, where they delay no frame."""
 
 import asyncio
-import sqlite3
-import zlib
 from collections.abc import Callable
-from contextlib import ExitStack, closing
+from contextlib import ExitStack
 from functools import partial
 from typing import Any, TextIO, cast
 
-from ridgemesh.messaging.store.database import open_database
-from ridgemesh.messaging.store.messages import MessageStore
 from ridgemesh.testbed.cluster.recorder_calls import apply_recorder_call
 from ridgemesh.testbed.cluster.run_context import RunContext
 from ridgemesh.testbed.cluster.tasks import TaskFactory
@@ -21,11 +17,6 @@ from ridgemesh.testbed.scenario.district import ScenarioDistrict
 from ridgemesh.testbed.scenario.model import CalloutEvent, Scenario, SendEvent
 from ridgemesh.testbed.sim.medium import Medium
 from ridgemesh.testbed.sim.scheduler import Scheduler
-
-
-def compress_database(database: sqlite3.Connection) -> bytes:
-    database.execute("PRAGMA journal_mode = OFF")  # SQLite cannot deserialize a WAL database.
-    return zlib.compress(database.serialize(), level=1)
 
 
 class RecordProcess:
@@ -52,9 +43,6 @@ class RecordProcess:
 
     def apply_shard_call(self, data: bytes) -> None:
         self._worker.send_call("apply_shard_call", data)
-
-    def audit_database(self, name: str, compressed_database: bytes) -> None:
-        self._worker.send_call("audit_database", name, compressed_database)
 
     def record_lost_nodes(self, names: list[str]) -> None:
         self._worker.send_call("record_lost_nodes", names)
@@ -88,11 +76,6 @@ class _RunRecord:
 
     def report_progress(self) -> None:
         self._report_progress(self._monitor)
-
-    def audit_database(self, name: str, compressed_database: bytes) -> None:
-        with closing(open_database(":memory:")) as database:
-            database.deserialize(zlib.decompress(compressed_database))
-            self.recorder.audit_store(name, MessageStore(database))
 
     def record_lost_nodes(self, names: list[str]) -> None:
         """Count them as crashed, and their unreported sends as skipped."""

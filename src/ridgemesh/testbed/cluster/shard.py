@@ -2,7 +2,6 @@
 
 import asyncio
 import gc
-import sqlite3
 from collections.abc import Sequence
 from contextlib import ExitStack, suppress
 from typing import Protocol, cast
@@ -14,7 +13,6 @@ from ridgemesh.testbed.cluster.process_driver import ProcessDriver
 from ridgemesh.testbed.cluster.processes import ForkClient
 from ridgemesh.testbed.cluster.recorder_calls import encode_recorder_call
 from ridgemesh.testbed.cluster.run_context import create_run_context
-from ridgemesh.testbed.cluster.run_record import compress_database
 from ridgemesh.testbed.cluster.shard_protocol import (
     HEARTBEAT_INTERVAL_S,
     JOIN_TIMEOUT_S,
@@ -133,13 +131,10 @@ class Shard(ProcessDriver):
         self._send_to_controller(ShardMessageType.STARTED)
 
     async def finish_shard(self) -> None:
-        """Stop the nodes, and return when the controller has their databases."""
+        """Stop the nodes, and return when the controller has their mailboxes."""
         self._send_to_controller(ShardMessageType.FINISH, *await self.finish_nodes())
         self._is_finished = True
         await self._disconnected.wait()
-
-    def _audit_database(self, name: str, database: sqlite3.Connection) -> None:
-        self._send_to_controller(ShardMessageType.DATABASE, name, compress_database(database))
 
     def _send_recorder_call(self, path: str, /, *arguments: object, **keywords: object) -> None:
         self._send_to_controller(ShardMessageType.RECORD, encode_recorder_call(path, *arguments, **keywords))

@@ -38,7 +38,6 @@ class ShardMessageType(IntEnum):
     TRANSMIT_FRAME = auto()  # node name, frame
     TUNE_FREQUENCY = auto()  # node name, frequency
     RECORD = auto()  # a call of the `Recorder`, from `encode_recorder_call`
-    DATABASE = auto()  # node name, its compressed SQLite database
     FINISH = auto()  # the fields of `ProcessMetrics`
     # From the controller:
     REFUSE = auto()  # reason

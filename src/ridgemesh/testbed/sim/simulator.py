@@ -14,6 +14,7 @@ from ridgemesh.node.config import ROUTER_ROLES
 from ridgemesh.node.endpoint import EndpointNode
 from ridgemesh.node.factory import create_node
 from ridgemesh.node.gateway import GatewayNode
+from ridgemesh.testbed.checker.messages import list_mailboxes, summarize_mailboxes
 from ridgemesh.testbed.runner import ScenarioRunner
 from ridgemesh.testbed.scenario.district import create_district
 from ridgemesh.testbed.scenario.model import CalloutEvent, Event, Scenario, SendEvent, configure_radio
@@ -81,7 +82,8 @@ class Simulator:
         self.runner.request_statuses()
         for name, host in self.hosts.items():
             if host.database:
-                self.runner.recorder.audit_store(name, MessageStore(host.database))
+                mailboxes = summarize_mailboxes(*list_mailboxes(MessageStore(host.database)))
+                self.runner.recorder.record_mailboxes(name, mailboxes)
         return self.runner.finish_run() | ({"plan": PLAN_NOTE} if self.scenario.has_given_plan else {})
 
     def start_node(self, name: str) -> None:
