@@ -2,9 +2,13 @@
 
 import pytest
 from support.gateway_rig import COORDINATOR, Rig
+from support.mentions import open_link
 
+from ridgemesh.backbone.packet import Context
+from ridgemesh.core import payloads
 from ridgemesh.core.payloads import COMMAND_ADDRESS
 from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
+from ridgemesh.crypto.identity import generate_identity
 from ridgemesh.gateway.peers.channel import ADJACENT_COUNT_MAX
 from ridgemesh.gateway.whitelist.entries import LOCAL_LIFETIME_TICKS
 from ridgemesh.testbed.sim.flash import SimulatedFlash
@@ -206,3 +210,52 @@ def test_alternation_in_a_region_involves_only_adjacent_gateways():
     send_upward(first, handheld)
     assert len({packet.destination for packet in first.sent_packets}) < 10
     assert not second.has_route(handheld)
+
+
+def evict_copies(gateway, sender, is_emergency=False):
+    gateway.deliver_packet(Packet(PacketKind.MESSAGE, sender, COORDINATOR, bytes(550), is_emergency))
+
+
+def hold_large_packet(gateway, sender):
+    gateway.deliver_payload(sender, payloads.OutboundData(bytes(16), bytes(520)))
+
+
+@pytest.mark.parametrize("evict", [evict_copies, hold_large_packet])
+@pytest.mark.parametrize("is_named_gateway_dead", [False, True])
+def test_proof_whose_copy_is_evicted_passes_a_wrong_location(evict, is_named_gateway_dead):
+    rig = Rig()
+    (origin, named, server), (sender, recipient) = rig.gateways, rig.handhelds[:2]
+    send_upward(origin, sender)
+    send_upward(server, recipient)
+    origin.boundary._router.set_serving_gateway(recipient, named.short_address)
+    if is_named_gateway_dead:
+        named.crash_node()
+    payload = send_upward(origin, sender, recipient, PacketKind.PROOF, duration_s=0)
+    evict(origin, sender)
+    rig.advance_time(20)
+    assert [gateway for gateway, other in pop_transmissions(rig) if other == payload] == [server]
+
+
+def test_deferred_proof_stays_with_its_gateway_during_a_burst_of_upward_messages():
+    rig = Rig()
+    (origin, server, _), (sender, recipient) = rig.gateways, rig.handhelds[:2]
+    send_upward(server, recipient)
+    server.queued_bytes, server.is_starved = 1000, True
+    payload = send_upward(origin, sender, recipient, PacketKind.PROOF)
+    for _ in range(20):
+        send_upward(origin, sender, duration_s=0)
+    server.is_starved = False
+    rig.advance_time(20)
+    assert server.list_messages(PacketKind.PROOF) == [payload]
+
+
+def test_close_from_another_gateway_does_not_remove_the_entry_of_a_pending_link():
+    rig = Rig()
+    (former, server, _), handheld = rig.gateways, rig.handhelds[0]
+    link_proof = open_link(former, handheld, generate_identity(rig.random))
+    rig.advance_time(3)
+    server.deliver_payload(handheld, payloads.LinkData(link_proof.destination[:4], Context.LINK_CLOSE, b""))
+    rig.advance_time(3)
+    former.inject_packet(link_proof)
+    rig.advance_time(1)
+    assert len(server.list_payloads(payloads.LinkProof)) == 1

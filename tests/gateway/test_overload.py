@@ -176,3 +176,15 @@ def test_mention_waits_for_rows_that_the_queue_still_uses():
     region.used_bytes = 3000
     assert request_paths() == 2000
     assert region.limit_bytes == 3000
+
+
+def test_message_behind_packets_without_a_route_stays_with_its_sender():
+    rig, gateway, handheld = create_attached_rig()
+    gateway.is_queue_stalled = True  # `queued_bytes` stays 0.
+    for index in range(3):
+        rig.coordinator.send_message(handheld, bytes([index]) * 200)
+    rig.advance_time(120)
+    assert len(gateway.list_messages()) == 2
+    gateway.is_queue_stalled = False
+    rig.advance_time(10)
+    assert len(gateway.list_messages()) == 3

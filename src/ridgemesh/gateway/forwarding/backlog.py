@@ -98,7 +98,10 @@ class RadioBacklog:
 
     def compute_retry_delay_s(self) -> int:
         """Return the least time in which the duty cycle lets the radio transmit the backlog."""
-        drain_time_s = self._parameters.get_drain_time_s(self._attachments.radio.queued_bytes)
+        radio = self._attachments.radio
+        # `queued_bytes` omits the packets without a working route, which can be the cause of the deferral.
+        unsent_bytes = sum(len(packet.payload) for packet in radio.list_waiting_packets())
+        drain_time_s = self._parameters.get_drain_time_s(max(radio.queued_bytes, unsent_bytes))
         return min(math.ceil(drain_time_s), RETRY_DELAY_MAX_S)
 
     def record_refusal(self, body: bytes) -> None:

@@ -46,6 +46,14 @@ def list_requester_keys(address: bytes) -> list[bytes]:
     return [address, *(sha256(b"%b%c" % (address, index)).digest()[:ADDRESS_BYTES] for index in indexes)]
 
 
+def _is_silent_close(packet: Packet) -> bool:
+    """Return whether `packet` only frees a link's entry, and sends the peer nothing."""
+    payload = payloads.parse_payload(packet) if packet.kind is PacketKind.LINK else None
+    return (
+        isinstance(payload, payloads.LinkData) and payload.context == Context.LINK_CLOSE and not payload.body
+    )
+
+
 class OutboundForwarder:
     def __init__(
         self,
@@ -111,6 +119,8 @@ class OutboundForwarder:
         entry = self._attachments.get_entry(packet.source)
         if not (handheld and entry and self._is_online() and self._has_state(packet, entry)):
             return False
+        if _is_silent_close(packet):  # It can have overtaken the link request, whose reply is still due.
+            return True
         try:
             return self._forward_packet(packet, handheld, entry, now_s)
         except MentionRefusedError as error:
@@ -265,7 +275,9 @@ class OutboundForwarder:
             and self._is_online()
             and not self._replicator.is_replicated(self._replicator.sequence)
         ):
-            return self.hold_queue.append_packet(packet, self._replicator.sequence, now_s)
+            evicted_deliveries = self.hold_queue.append_packet(packet, self._replicator.sequence, now_s)
+            self._router.dispatcher.finish_searches(evicted_deliveries or [], now_s)
+            return evicted_deliveries is not None
         return self._send_if_durable(packet, self._replicator.sequence, now_s)
 
     def _send_if_durable(self, packet: Packet, sequence: int, now_s: float) -> bool:

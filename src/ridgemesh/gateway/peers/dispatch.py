@@ -2,6 +2,7 @@
 
 A packet for a handheld goes to the gateway that last had it. If there is none, or that one does not answer,
 the packet itself is the query: every gateway gets it, and the one that serves the handheld accepts it.
+The sender never gives such a packet up before that *search*, even if it has no room for the copy.
 """
 
 import math
@@ -22,6 +23,8 @@ _TIMEOUT_MAX_S = 12.0
 _HAND_OFF_ATTEMPT_COUNT = 2  # 4.5 s.
 _MESSAGE_ATTEMPT_COUNT = 4  # 22.5 s: it ends before its sender's retry, which would double the airtime.
 _ATTEMPT_COUNT_MAX = 9  # 82.5 s, which covers a gateway's restart.
+# Only this search follows gateways' pointers, which finds a handheld that two have conceded to each other.
+_FORWARDED_SEARCH_INDEX = 2
 _OWNER_ATTEMPT_COUNT = 3  # Later attempts to reach `command` go to several coordinators.
 _COORDINATOR_PENDING_COUNT_MAX = 1024
 
@@ -37,11 +40,12 @@ class PendingDelivery:
 
 
 class DeliveryState(Protocol):
-    """The memory of a `Dispatcher`. It may forget anything, because endpoints retry."""
+    """The memory of a `Dispatcher`. It may forget serving gateways."""
 
     def load_deliveries(self) -> list[PendingDelivery]: ...
 
-    def store_deliveries(self, deliveries: list[PendingDelivery]) -> None: ...
+    def store_deliveries(self, deliveries: list[PendingDelivery]) -> list[PendingDelivery]:
+        """Replace the copies, and return those of `deliveries` that do not fit."""
 
     def get_serving_gateway(self, handheld: int) -> int:
         """Return the gateway that last had `handheld`, or 0."""
@@ -59,8 +63,9 @@ class CoordinatorDeliveryState:
     def load_deliveries(self) -> list[PendingDelivery]:
         return self._deliveries
 
-    def store_deliveries(self, deliveries: list[PendingDelivery]) -> None:
+    def store_deliveries(self, deliveries: list[PendingDelivery]) -> list[PendingDelivery]:
         self._deliveries = deliveries[-_COORDINATOR_PENDING_COUNT_MAX:]
+        return deliveries[:-_COORDINATOR_PENDING_COUNT_MAX]
 
     def get_serving_gateway(self, handheld: int) -> int:
         return self._serving_gateways.get(handheld, 0)
@@ -97,11 +102,26 @@ class Dispatcher:
         """Send `packet` to a handheld, a coordinator or command, or to all gateways for `UPLINK_ADDRESS`."""
         pending = PendingDelivery(now_s, self._random.getrandbits(32), 0, flags, packet)
         self._send_attempt(pending, now_s)
-        self.schedule_delivery(pending)
+        self.finish_searches(self.schedule_delivery(pending), now_s)
 
-    def schedule_delivery(self, pending: PendingDelivery) -> None:
+    def schedule_delivery(self, pending: PendingDelivery) -> list[PendingDelivery]:
+        """Return the deliveries that `pending` has evicted."""
         others = [other for other in self._state.load_deliveries() if other.packet != pending.packet]
-        self._store_deliveries([*others, pending])
+        return self._store_deliveries([*others, pending])
+
+    def finish_searches(self, evicted_deliveries: list[PendingDelivery], now_s: float) -> None:
+        """Send the last attempt of each packet for a handheld, because no result can cause another one."""
+        for pending in evicted_deliveries:
+            packet = pending.packet
+            is_deferred = pending.attempt_count == 0 and pending.due_s > now_s
+            if (
+                self._channel.roster.get_role(packet.destination) is Role.HANDHELD
+                and not (is_deferred or pending.attempt_count > _FORWARDED_SEARCH_INDEX)
+                and not self._deliver_locally(packet, now_s)
+            ):
+                pending.attempt_count = _FORWARDED_SEARCH_INDEX
+                pending.flags |= DeliveryFlag.SEARCH
+                self._send_attempt(pending, now_s)
 
     def record_serving_gateway(self, handheld: int, gateway: int) -> None:
         get_role = self._channel.roster.get_role
@@ -194,8 +214,8 @@ class Dispatcher:
             timeout_s = max(timeout_s, self._get_timeout_s(gateway) if self._get_timeout_s else 0)
         else:
             recipients = channel.roster.list_short_addresses(Role.GATEWAY)
-            # Forwarding only finds a handheld that two gateways have conceded to each other.
-            flags |= DeliveryFlag.SEARCH | DeliveryFlag.NO_FORWARDING * (pending.attempt_count != 2)
+            is_direct = pending.attempt_count != _FORWARDED_SEARCH_INDEX
+            flags |= DeliveryFlag.SEARCH | DeliveryFlag.NO_FORWARDING * is_direct
         delivery = Delivery(
             channel.own_short_address, pending.delivery_id, flags, 0, pending.packet, pending.record
         )
@@ -221,6 +241,6 @@ class Dispatcher:
         owner = owners.select_owner(packet.source, pending.delivery_id, now_s)
         return ([owner[0]], owner[1]) if owner else (everyone, 0)
 
-    def _store_deliveries(self, deliveries: list[PendingDelivery]) -> None:
-        self._state.store_deliveries(deliveries)
+    def _store_deliveries(self, deliveries: list[PendingDelivery]) -> list[PendingDelivery]:
         self.timer_s = min((pending.due_s for pending in deliveries), default=math.inf)
+        return self._state.store_deliveries(deliveries)

@@ -27,9 +27,10 @@ class _Item(NamedTuple):
         return self.sequence != _COPY_SEQUENCE
 
 
-def _get_priority(pending: PendingDelivery) -> tuple[bool, bool, bool]:
+def _get_priority(pending: PendingDelivery) -> tuple[bool, bool, bool, bool]:
+    """A copy that awaits a result is rarely needed, whereas a deferred one has no attempt in flight."""
     packet = pending.packet
-    return not packet.is_bulk, packet.source != UPLINK_ADDRESS, packet.is_emergency
+    return not packet.is_bulk, packet.source != UPLINK_ADDRESS, packet.is_emergency, not pending.attempt_count
 
 
 def _encode_copy(pending: PendingDelivery) -> _Item:
@@ -60,14 +61,13 @@ class HoldQueue:
     def get_timer(self) -> float:
         return self._deadline_s
 
-    def append_packet(self, packet: Packet, sequence: int, now_s: float) -> bool:
-        """Hold `packet` until `sequence` is replicated. Return False if it does not fit."""
+    def append_packet(self, packet: Packet, sequence: int, now_s: float) -> list[PendingDelivery] | None:
+        """Hold `packet` until `sequence` is replicated. Return the evicted copies, or None without room."""
         item = _Item(now_s + REPLICATION_TIMEOUT_S, sequence, encode_radio_packet(packet))
         held_items = [*self._list_held_items(), item]
         if sum(_HEADER.size + len(held.data) for held in held_items) > len(self._buffer):
-            return False
-        self._store_with_copies(held_items, self.load_deliveries())
-        return True
+            return None
+        return self._store_with_copies(held_items, self.load_deliveries())
 
     def pop_packet(self, is_replicated: Callable[[int], bool], now_s: float) -> tuple[Packet, int] | None:
         """Remove and return the oldest packet and its sequence, once that is replicated or has timed out."""

@@ -78,10 +78,8 @@ class DeliveryRouter:
     def load_deliveries(self) -> list[PendingDelivery]:
         return self._hold_queue.load_deliveries()
 
-    def store_deliveries(self, deliveries: list[PendingDelivery]) -> None:
-        for pending in self._hold_queue.store_deliveries(deliveries):
-            # Without the copy, no timeout would show that this gateway has died.
-            self.set_serving_gateway(pending.packet.destination, 0)
+    def store_deliveries(self, deliveries: list[PendingDelivery]) -> list[PendingDelivery]:
+        return self._hold_queue.store_deliveries(deliveries)
 
     def get_serving_gateway(self, handheld: int) -> int:
         gateway = self._cache.get_value(HandheldAttribute.SERVING_GATEWAY, handheld)
