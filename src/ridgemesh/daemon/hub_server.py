@@ -118,7 +118,7 @@ class HubServer:
 
     def _send_bytes(self, connection_id: int, data: bytes) -> None:
         if connection := self.connections.get(connection_id):
-            connection.send_bytes(data)
+            connection.queue_frame(data)
 
     def _send_announces(self, connection_id: int, data: bytes) -> None:
         if connection := self.connections.get(connection_id):
@@ -126,6 +126,7 @@ class HubServer:
 
     def _close_connection(self, connection_id: int) -> None:
         if connection := self.connections.get(connection_id):
+            connection.write_frames()
             connection.abort_connection()
 
 
@@ -139,6 +140,20 @@ class _ClientConnection(BoundedConnection):
         self._id = connection_id
         self._add_outgoing = add_outgoing
         self._announces = bytearray()  # Whole frames.
+        self._frames = bytearray()  # Of the present turn of the event loop.
+
+    def queue_frame(self, frame: bytes) -> None:
+        """A write costs more than routing a packet, so a busy hub makes one for all frames of a turn."""
+        if not self._frames:
+            asyncio.get_running_loop().call_soon(self.write_frames)
+        self._frames += frame
+        if len(self._frames) >= _ANNOUNCE_CHUNK_BYTES:
+            self.write_frames()
+
+    def write_frames(self) -> None:
+        if self._frames:
+            self.send_bytes(bytes(self._frames))
+            self._frames.clear()
 
     def send_announces(self, data: bytes) -> None:
         if len(self._announces) < ANNOUNCE_QUEUE_BYTES_MAX:
@@ -149,6 +164,7 @@ class _ClientConnection(BoundedConnection):
         asyncio.get_running_loop().call_soon(self._write_announces)
 
     def _write_announces(self) -> None:
+        self.write_frames()
         queue = self._announces
         while queue and self.transport and not self.transport.get_write_buffer_size():
             end_offset = queue.find(2 * FLAG, _ANNOUNCE_CHUNK_BYTES) + 1 or len(queue)

@@ -48,6 +48,7 @@ _BUSY_RETRY_DELAY_S = 1
 # here, where it can be refused, and not in the socket, where results and emergencies would wait behind it.
 _QUIET_TIME_S, _GATHERING_TIME_S_MAX = 0.002, 0.05
 _OWNER_PUSH_TIMEOUT_S = 3.0  # A recipient of an emergency's copy then publishes its own version.
+_PUBLISHER_COUNT_PER_TURN = 4  # The others wait for further timeouts, or each would push it to all.
 _PROOF_LIFETIME_S = 60.0  # Its sender then retries anyway.
 _PROOF_COUNT_MAX = 2  # Of one message. A sender that asks again may not accept this coordinator's signature.
 
@@ -231,7 +232,8 @@ class CommandTransport(MemberTransport):
         request.is_rejected = self._messenger.rejected_count != rejected_count
         if is_copy:
             delay_s = _OWNER_PUSH_TIMEOUT_S + 2 * self._replica.get_round_trip_s()
-            self._log.mark_provisional(last_row_id, now_s + delay_s)
+            turn_index = self._replica.get_turn_index(now_s) // _PUBLISHER_COUNT_PER_TURN
+            self._log.mark_provisional(last_row_id, now_s + delay_s * (1 + turn_index))
         if is_copy or self._channel.roster.get_role(request.gateway) is not Role.GATEWAY:
             request.keys.clear()  # Its owner, or its author, is another coordinator and has logged it.
 

@@ -27,6 +27,9 @@ _ATTEMPT_COUNT_MAX = 9  # 82.5 s, which covers a gateway's restart.
 _FORWARDED_SEARCH_INDEX = 2
 _OWNER_ATTEMPT_COUNT = 3  # Later attempts to reach `command` go to several coordinators.
 _COORDINATOR_PENDING_COUNT_MAX = 1024
+# A congested hub causes timeouts, so a timeout must not multiply a routine packet by the size of a region.
+# With more members of a role than this, searches after a timeout are paced, and ask few coordinators.
+_UNPACED_COUNT_MAX, _SEARCH_INTERVAL_S, _SEARCHED_COORDINATOR_COUNT = 20, 20.0, 4
 
 
 @dataclass(slots=True)
@@ -92,7 +95,7 @@ class Dispatcher:
     ) -> None:
         self._get_timeout_s = get_timeout_s
         self._owners = owners
-        self.timer_s = math.inf
+        self.timer_s, self._search_allowed_s = math.inf, -math.inf
         self._channel = channel
         self._state = state
         self._random = random
@@ -209,8 +212,10 @@ class Dispatcher:
             recipients = channel.roster.list_short_addresses(Role.COORDINATOR)
         elif channel.roster.get_role(destination) in (Role.COORDINATOR, Role.GATEWAY):
             recipients = [destination]
-        elif not flags & DeliveryFlag.SEARCH and (gateway := self._state.get_serving_gateway(destination)):
-            recipients = [gateway]
+        elif (gateway := self._state.get_serving_gateway(destination)) and not (
+            flags & DeliveryFlag.SEARCH and self._acquire_search(pending.packet, now_s)
+        ):
+            recipients, flags = [gateway], flags & ~DeliveryFlag.SEARCH
             timeout_s = max(timeout_s, self._get_timeout_s(gateway) if self._get_timeout_s else 0)
         else:
             recipients = channel.roster.list_short_addresses(Role.GATEWAY)
@@ -228,17 +233,29 @@ class Dispatcher:
         pending.attempt_count += 1
         pending.flags |= DeliveryFlag.SEARCH
 
+    def _acquire_search(self, packet: Packet, now_s: float) -> bool:
+        """Return whether all gateways get `packet`, although one is known and has not rejected it."""
+        gateway_count = len(self._channel.roster.list_short_addresses(Role.GATEWAY))
+        if packet.is_emergency or gateway_count <= _UNPACED_COUNT_MAX:
+            return True
+        if is_allowed := now_s >= self._search_allowed_s:
+            self._search_allowed_s = now_s + _SEARCH_INTERVAL_S
+        return is_allowed
+
     def _select_coordinators(
         self, owners: OwnerTable, pending: PendingDelivery, now_s: float
     ) -> tuple[list[int], float]:
         """Return the recipients of an attempt to reach `command`, and the least timeout for them."""
         everyone, packet = self._channel.roster.list_short_addresses(Role.COORDINATOR), pending.packet
-        responsive = owners.list_owners(now_s)
+        responsive, is_paced = owners.list_owners(now_s), len(everyone) > _UNPACED_COUNT_MAX
+        if is_paced and (pending.attempt_count or not responsive):
+            count = _SEARCHED_COORDINATOR_COUNT << pending.attempt_count * packet.is_emergency
+            everyone = sorted({*responsive, *self._random.sample(everyone, min(count, len(everyone)))})
         if packet.is_emergency and (pending.attempt_count or not responsive):
             return responsive if responsive and pending.attempt_count == 1 else everyone, 0
         if pending.attempt_count >= _OWNER_ATTEMPT_COUNT and responsive:
             return responsive, 0
-        owner = owners.select_owner(packet.source, pending.delivery_id, now_s)
+        owner = owners.select_owner(packet.source, pending.delivery_id, now_s, _SEARCH_INTERVAL_S * is_paced)
         return ([owner[0]], owner[1]) if owner else (everyone, 0)
 
     def _store_deliveries(self, deliveries: list[PendingDelivery]) -> list[PendingDelivery]:

@@ -89,11 +89,17 @@ class OwnerTable:
             owner.round_trip_s += (sample_s - owner.round_trip_s) / 8
         self._store_owners(owners, now_s)
 
-    def select_owner(self, handheld: int, delivery_id: int, now_s: float) -> tuple[int, float] | None:
-        """Return the owner for one attempt, and its timeout. None means that every coordinator gets it."""
+    def select_owner(
+        self, handheld: int, delivery_id: int, now_s: float, search_delay_s: float = 0
+    ) -> tuple[int, float] | None:
+        """Return the owner for one attempt and its timeout, or None for a search among all coordinators.
+
+        A search requires that every owner has been unresponsive for `search_delay_s`.
+        """
         owners = self._load_owners()
         responsive = [owner for owner in owners.values() if _is_responsive(owner, now_s)]
-        if not responsive and (not owners or now_s >= self._searched_at_s + _SEARCH_INTERVAL_S):
+        is_silent = not any(_is_responsive(owner, now_s - search_delay_s) for owner in owners.values())
+        if is_silent and (not owners or now_s >= self._searched_at_s + _SEARCH_INTERVAL_S):
             self._searched_at_s = now_s
             return None
         owner = min(responsive or owners.values(), key=lambda owner: compute_rank(handheld, owner.address))

@@ -115,6 +115,11 @@ class StreamReplica:
         peers = self.publisher.list_online_peers(self._active_at_s)
         return max((self.publisher.peers[peer].link.round_trip_s for peer in peers), default=0.0)
 
+    def get_turn_index(self, now_s: float) -> int:
+        """Return how many online peers precede this coordinator in a task that only one needs to do."""
+        own_rank = compute_rank(self._context.short_address)
+        return sum(compute_rank(peer) < own_rank for peer in self.publisher.list_online_peers(now_s))
+
     def handle_uplink_connected(self, now_s: float) -> None:
         if not self._is_registered and self.is_joining:
             self._reply_deadline_s = min(now_s + ROUND_TRIP_S_MAX, self._join_deadline_s)
@@ -272,9 +277,8 @@ class StreamReplica:
             return True
         if self.is_log_incomplete(now_s):
             self._incomplete_at_s = now_s
-        own_rank = compute_rank(self._context.short_address)
-        turn_index = sum(compute_rank(peer) < own_rank for peer in self.publisher.list_online_peers(now_s))
-        return now_s > self._incomplete_at_s + _ADOPTION_TURN_S * min(turn_index, _ADOPTION_TURN_COUNT_MAX)
+        turn_index = min(self.get_turn_index(now_s), _ADOPTION_TURN_COUNT_MAX)
+        return now_s > self._incomplete_at_s + _ADOPTION_TURN_S * turn_index
 
     def _receive_peer_message(self, sender: Member, message: PeerMessage, now_s: float) -> None:
         address = sender.short_address
@@ -325,9 +329,7 @@ class StreamReplica:
 
     def _maintain_stores(self, now_s: float) -> None:
         self.streams.save_settled_rows()
-        own_address = self._context.short_address
-        candidates = own_address, *self.publisher.list_online_peers(now_s)
-        if min(candidates, key=compute_rank) == own_address and not self.is_log_incomplete(now_s):
+        if self.get_turn_index(now_s) == 0 and not self.is_log_incomplete(now_s):
             self._checkpoints.write_if_due()
 
     def _is_fetching(self) -> bool:
