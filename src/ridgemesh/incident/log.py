@@ -131,9 +131,11 @@ class IncidentLog:
             proof = proof._replace(signed_bytes=b"", public_key=proof.public_key * is_certified)
         self.append_entry(OutcomeEntry(message.message_id, is_failed, message.proven_at_s or 0, proof))
 
-    def append_reception(self, message: InboxMessage, plaintext: bytes, is_prompt: bool) -> None:
+    def append_reception(
+        self, message: InboxMessage, record: MessageRecord, plaintext: bytes, is_prompt: bool
+    ) -> None:
         """Call it before `message` is saved. A resend of a saved message gets the time of that row."""
-        copies, record = [(message.message_id, COMMAND_RECIPIENT)], parse_message_record(plaintext)
+        copies = [(message.message_id, COMMAND_RECIPIENT)]
         entry = MessageEntry(message.sender, copies, plaintext, message.received_at_s, is_prompt=is_prompt)
         if copy := self._find_other_copy(entry, record):
             entry = entry._replace(saved_at_s=copy.received_at_s)
@@ -401,9 +403,10 @@ class IncidentLog:
     def _add_inbox_message(
         self, entry: MessageEntry, message_id: bytes, record: MessageRecord, clock_offset_s: float
     ) -> list[InboxMessage]:
-        if copy := self._find_other_copy(entry, record):
-            self._merge_reception_time(copy, entry.saved_at_s)
         message, order = _create_inbox_message(entry, message_id, record, clock_offset_s)
+        copy = find_other_copy(self._store, message, order)
+        if copy and copy.created_at_s == record.created_at_s:
+            self._merge_reception_time(copy, entry.saved_at_s)
         saved_message = save_inbox_message(self._store, message, order, is_replicated=True)
         return [saved_message] if saved_message else []
 

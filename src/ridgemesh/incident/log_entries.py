@@ -3,7 +3,9 @@
 from hashlib import sha256
 from typing import NamedTuple
 
-from ridgemesh.backbone.serialization import pack_value, unpack_value
+from msgspec import msgpack
+
+from ridgemesh.backbone.serialization import unpack_value
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.core.sizes import ADDRESS_BYTES
 from ridgemesh.crypto.bls import Statement
@@ -37,7 +39,9 @@ class MessageEntry(NamedTuple):
 
     def encode(self) -> bytes:
         copies = [(key, b"" if address == COMMAND_RECIPIENT else address) for key, address in self.copies]
-        return pack_value([_MESSAGE_TYPE, *self._replace(copies=copies, saved_at_s=float(self.saved_at_s))])
+        return msgpack.encode(
+            [_MESSAGE_TYPE, *self._replace(copies=copies, saved_at_s=float(self.saved_at_s))]
+        )
 
 
 class OutcomeEntry(NamedTuple):
@@ -52,7 +56,7 @@ class OutcomeEntry(NamedTuple):
         return list_outcome_keys(self.message_id)[self.is_failed + (self.proof is None)]
 
     def encode(self) -> bytes:
-        return pack_value([_OUTCOME_TYPE, *self._replace(proven_at_s=float(self.proven_at_s))])
+        return msgpack.encode([_OUTCOME_TYPE, *self._replace(proven_at_s=float(self.proven_at_s))])
 
 
 class ContactEntry(NamedTuple):
@@ -65,7 +69,7 @@ class ContactEntry(NamedTuple):
         return sha256(self.encode()).digest()[:_KEY_BYTES]
 
     def encode(self) -> bytes:
-        return pack_value([_CONTACT_TYPE, *self])
+        return msgpack.encode([_CONTACT_TYPE, *self])
 
 
 class IncidentEntry(NamedTuple):
@@ -82,7 +86,7 @@ class IncidentEntry(NamedTuple):
         return sha256(self.encode()).digest()[:_KEY_BYTES]
 
     def encode(self) -> bytes:
-        return pack_value([_INCIDENT_TYPE, *self])
+        return msgpack.encode([_INCIDENT_TYPE, *self])
 
 
 class RecordsEntry(NamedTuple):
@@ -94,7 +98,7 @@ class RecordsEntry(NamedTuple):
         return sha256(self.encode()).digest()[:_KEY_BYTES]
 
     def encode(self) -> bytes:
-        return pack_value([_RECORDS_TYPE, self.data])
+        return msgpack.encode([_RECORDS_TYPE, self.data])
 
 
 class ArchivedEntry(NamedTuple):
@@ -106,7 +110,7 @@ class ArchivedEntry(NamedTuple):
         return self.key
 
     def encode(self) -> bytes:
-        return pack_value([_ARCHIVED_TYPE, self.key])
+        return msgpack.encode([_ARCHIVED_TYPE, self.key])
 
 
 class OrderEntry(NamedTuple):
@@ -120,7 +124,7 @@ class OrderEntry(NamedTuple):
         return OpaqueEntry(self.encode()).compute_key()  # The key that earlier releases give it.
 
     def encode(self) -> bytes:
-        return pack_value([_ORDER_TYPE, *self])
+        return msgpack.encode([_ORDER_TYPE, *self])
 
 
 class ReceptionEntry(NamedTuple):
@@ -133,7 +137,7 @@ class ReceptionEntry(NamedTuple):
         return OpaqueEntry(self.encode()).compute_key()  # The key that earlier releases give it.
 
     def encode(self) -> bytes:
-        return pack_value([_RECEPTION_TYPE, *self])
+        return msgpack.encode([_RECEPTION_TYPE, *self])
 
 
 class OpaqueEntry(NamedTuple):

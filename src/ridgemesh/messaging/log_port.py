@@ -3,6 +3,7 @@
 from collections.abc import Sequence
 from typing import Protocol
 
+from ridgemesh.messaging.delivery.records import MessageRecord
 from ridgemesh.messaging.model import InboxMessage, OutboxMessage
 
 
@@ -15,7 +16,9 @@ class IncidentLogPort(Protocol):
     def append_outcome(self, message: OutboxMessage) -> None:
         """Log the final state of `message`."""
 
-    def append_reception(self, message: InboxMessage, plaintext: bytes, is_prompt: bool) -> None:
+    def append_reception(
+        self, message: InboxMessage, record: MessageRecord, plaintext: bytes, is_prompt: bool
+    ) -> None:
         """Log `message`, which was sent to `command` as the record `plaintext`."""
 
     def append_contact(self, address: bytes, heard_at_s: float, clock_offset_s: float) -> None:

@@ -40,7 +40,6 @@ _ATTACHMENT_QUERY_INTERVAL_S = 300.0
 _PEER_SILENCE_S = 1.5 * HEARTBEAT_INTERVAL_S
 _MESH_TIME_DELAY_MAX_S = 15.0
 _MESH_QUERY_COUNT_MAX = 16
-_CACHE_KIB = 16_384  # Of database pages. Each merge touches a random leaf of several indexes.
 _OUTAGE_DETECTION_S = 90.0  # A session stays ready for up to this long after the hub has lost its path.
 
 
@@ -67,8 +66,7 @@ class CoordinatorNode(BackboneEndpointNode):
         super().__init__(context, now_s, arbiter)
         membership = context.membership
         assert membership is not None and context.uplink is not None and context.endpoint is not None
-        self.messenger.store.execute_statement(f"PRAGMA cache_size=-{_CACHE_KIB}")
-        self.messenger.store.execute_statement("PRAGMA temp_store=MEMORY")  # For the savepoints' journal.
+        self.messenger.store.enlarge_cache()
         roster, short_address = membership.roster, membership.short_address
         self._send_queue = SendQueue(self._session, context.uplink, self._send_log_datagram)
         self._channel = MemberChannel(

@@ -40,8 +40,12 @@ def accept_record(
     label: Label,
     is_to_command: bool = False,
     is_from_command: bool = False,
+    plaintext: bytes = b"",
 ) -> bool:
-    """Do the same as `accept_message` for the authenticated `record` of the member `author`."""
+    """Do the same as `accept_message` for the authenticated `record` of the member `author`.
+
+    `plaintext` is `record` as it has arrived, which saves a second compression of its text.
+    """
     fields = record.content, record.created_at_s, context.get_utc_s(), record.is_emergency
     message = InboxMessage(0, message_id, author, *fields, record.is_point, is_to_command)
     order = WrittenOrder(record.get_order_key(), record.get_fix_order_key(), label is Label.PROMPT)
@@ -54,7 +58,9 @@ def accept_record(
         if is_to_command and context.incident_log:
             if context.incident_log.is_archived(message):
                 return False
-            context.incident_log.append_reception(message, encode_record(record), order.is_prompt)
+            context.incident_log.append_reception(
+                message, record, plaintext or encode_record(record), order.is_prompt
+            )
         saved_message = _save_message(context, message, order)
         if saved_message and not is_to_command and (order.is_prompt or not is_from_command):
             context.record_contact(author, message.received_at_s, is_from_command)

@@ -58,6 +58,7 @@ class _Reception(NamedTuple):
     is_from_command: bool
     is_repetition: bool
     order_keys: tuple[int, ...] | None
+    encoded_record: bytes
 
 
 class MemberReceiver:
@@ -178,6 +179,7 @@ class MemberReceiver:
             is_from_command,
             header.is_repetition,
             header.order_keys,
+            encoded_record,
         )
 
     def _receive_record(self, reception: _Reception, now_s: float) -> Packet | None:
@@ -259,8 +261,16 @@ class MemberReceiver:
         if not message_id.startswith(id_prefix):
             raise MalformedPacketError(f"fragments with {id_prefix=} form message {message_id.hex()}")
         is_to_command = packet.destination == COMMAND_ADDRESS
+        plaintext = reception.encoded_record if record is reception.record else b""
         if is_new := accept_record(
-            self._context, message_id, author.address, record, label, is_to_command, is_from_command
+            self._context,
+            message_id,
+            author.address,
+            record,
+            label,
+            is_to_command,
+            is_from_command,
+            plaintext,
         ):
             self._outbox.confirm_clock(record.created_at_s, now_s)
             for address in list_recipient_addresses(sender):

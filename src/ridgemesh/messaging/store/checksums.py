@@ -5,7 +5,7 @@ import struct
 from typing import Any
 from zlib import crc32
 
-from ridgemesh.backbone.serialization import pack_value
+from msgspec import msgpack
 
 # The casts give the function its parameter types even if a row is damaged or its text is not UTF-8.
 MESSAGE_CHECKSUM_SQL = (
@@ -60,12 +60,15 @@ CHECKSUM_COLUMNS_BY_TABLE = ROW_CHECKSUM_COLUMNS | AUXILIARY_CHECKSUM_COLUMNS
 PAYLOAD_CHECKSUM_BYTES = 4  # They end the column `payload`, and also cover `payload_type`.
 
 _POSITION = struct.Struct("<4d")
+_encode_values = msgpack.Encoder().encode
 
 
 def compute_row_checksum(*values: object) -> int:
     """Return the CRC-32 of `values`. Like SQLite's file format, it does not distinguish 1.0 from 1."""
     return crc32(
-        pack_value([int(v) if type(v) is float and v.is_integer() and abs(v) < 2**63 else v for v in values])
+        _encode_values(
+            [int(v) if type(v) is float and v.is_integer() and abs(v) < 2**63 else v for v in values]
+        )
     )
 
 

@@ -518,6 +518,11 @@ class MessageStore:
         statement = f"{command} ({', '.join(values)}) VALUES ({format_placeholders(values)}) RETURNING *"
         return self.execute_statement(statement, *values.values())
 
+    def enlarge_cache(self) -> None:
+        """Use 16 MiB. A merge of the log touches a random leaf of several indexes, and journals each."""
+        for setting in "cache_size=-16384", "temp_store=MEMORY":
+            self.execute_statement(f"PRAGMA {setting}")
+
     def count_changes(self) -> int:
         """Return how many rows this connection has ever changed."""
         return self._database.total_changes
