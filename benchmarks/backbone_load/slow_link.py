@@ -1,4 +1,4 @@
-"""A loopback proxy that gives each connection its own slow link: LISTEN_PORT HUB_PORT KBIT_PER_S ROUND_TRIP_S.
+"""A loopback proxy with a slow link for each connection: LISTEN_PORT HUB_PORT KBIT_PER_S ROUND_TRIP_S.
 
 It reads no faster than the link sends, so a backlog stays in the sender's socket.
 """

@@ -25,6 +25,7 @@ from ridgemesh.daemon.feeds.sources import FeedArbiter
 from ridgemesh.incident.markers import list_markers, remove_marker
 from ridgemesh.incident.sos import SosService
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, Location, Marker, MarkerKind
+from ridgemesh.messaging.store.positions import Position
 from ridgemesh.node.config import NodeConfig
 
 
@@ -522,6 +523,25 @@ def test_private_sos_is_forwarded_without_a_lease_and_follows_private_reports(mo
     submit_message(handheld, base.address, Location(46.6, 7.8))
     simulation.advance_time(20)
     assert list_tak_latitudes(base, False) == [46.6]
+
+
+def test_private_sos_that_two_coordinators_have_is_forwarded_by_one_at_a_time(monkeypatch):
+    simulation = create_command_district(3)
+    (_, *recipients), handheld = simulation.coordinators, simulation.handhelds[0]
+    monkeypatch.setattr(time, "time", recipients[0].host.get_utc_s)
+    position, addresses = Position(b"", Location(46.6, 7.8), time.time()), [n.address for n in recipients]
+    call_node(handheld, SosService(handheld.node.messenger).send_alert, position, recipients=addresses)
+
+    def list_forwarders(nodes, duration_s):
+        for _ in range(duration_s):
+            simulation.advance_time(1)
+            forwarders = [node for node in nodes if list_tak_latitudes(node, False)]
+        return forwarders
+
+    (holder,) = list_forwarders(recipients, 20)
+    simulation.crash_node(holder)
+    recipients.remove(holder)
+    assert list_forwarders(recipients, 12) == recipients
 
 
 def count_reports(feed, attempt_count=1):

@@ -15,8 +15,9 @@ from ridgemesh.backbone.packet import MTU_BYTES
 from ridgemesh.backbone.serialization import pack_value
 from ridgemesh.backbone.session import UplinkSession
 from ridgemesh.core.errors import InputError
-from ridgemesh.crypto.proof import get_signed_bytes
-from ridgemesh.crypto.stored_proof import StoredProof
+from ridgemesh.crypto.bls import BlsKey
+from ridgemesh.crypto.proof import get_share_signed_bytes, get_signed_bytes
+from ridgemesh.crypto.stored_proof import ProofScheme, StoredProof
 from ridgemesh.gateway.log_store.datagrams import encode_datagrams
 from ridgemesh.incident.groups import GroupService
 from ridgemesh.incident.log_entries import MessageEntry, OutcomeEntry, parse_entry
@@ -192,6 +193,27 @@ def test_replicated_outcome_with_an_invalid_proof_is_not_a_delivery(fault):
     get_log(author).append_entry(OutcomeEntry(message_id, False, author.host.get_utc_s(), proof))
     simulation.advance_time(5)
     assert get_log(peer).read_head().row_id == 2 and peer.get_status(message_id) == "pending"
+
+
+@pytest.mark.parametrize("forgery", [None, "signed_by_another", "swapped"])
+def test_each_proof_of_a_batch_counts_only_if_it_is_valid(forgery):
+    """Two swapped signatures have the right sum."""
+    simulation = create_district(coordinator_count=2)
+    (author, peer), (recipient, other) = simulation.coordinators, simulation.handhelds
+    simulation.crash_node(recipient)
+    ids = [send_message(author, f"Search {index}", recipient.address).message_id for index in range(4)]
+    simulation.advance_time(5)
+    key, other_key = (BlsKey(simulation.district.identities[node.name]) for node in (recipient, other))
+    signatures = [key.sign(get_share_signed_bytes(message_id)) for message_id in ids]
+    if forgery == "swapped":
+        signatures[:2] = signatures[1::-1]
+    elif forgery:
+        signatures[:2] = (other_key.sign(get_share_signed_bytes(message_id)) for message_id in ids[:2])
+    proofs = (StoredProof(data, b"", b"", recipient.address, ProofScheme.BLS12381) for data in signatures)
+    entries = (OutcomeEntry(id_, False, 1.0, proof) for id_, proof in zip(ids, proofs, strict=True))
+    peer.node.messenger.merge_entries([entry.encode() for entry in entries])
+    assert list(map(peer.get_status, ids)) == ["pending" if forgery else "delivered"] * 2 + ["delivered"] * 2
+    assert peer.store.get_outbox_message(ids[3]).proof.verify_signature()
 
 
 def test_next_shift_reads_a_message_without_requesting_its_key():

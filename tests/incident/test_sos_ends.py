@@ -1,5 +1,7 @@
 """An SOS has one state, keeps its copies until it ends, and every recipient learns of its end."""
 
+import sqlite3
+from contextlib import closing
 from unittest.mock import Mock, patch
 from xml.etree.ElementTree import fromstring
 
@@ -14,6 +16,7 @@ from support.command import (
 from support.membership import revoke_node
 from support.messaging import MemberNetwork
 from support.simulation import call_node, create_chain
+from support.stream_log import stop_nodes
 
 from ridgemesh.core.payloads import COMMAND_ADDRESS
 from ridgemesh.crypto.roster import Role
@@ -21,14 +24,17 @@ from ridgemesh.daemon.feeds.cot_feed import CotFeed
 from ridgemesh.daemon.feeds.sources import FeedArbiter
 from ridgemesh.daemon.feeds.tracks import TrackQuery
 from ridgemesh.incident.groups import GroupService
+from ridgemesh.incident.log import IncidentLog
 from ridgemesh.incident.log_entries import MessageEntry, RecordsEntry
 from ridgemesh.incident.sos import SOS_EXPIRY_S, SosService
 from ridgemesh.incident.team_changes import TeamService
 from ridgemesh.messaging.delivery.records import MessageRecord, encode_record
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, Location, Notice, NoticeKind, get_notice
 from ridgemesh.messaging.notices import resend_message
+from ridgemesh.messaging.store.database import open_database
 from ridgemesh.messaging.store.notices import list_received_copies, list_sent_copies
 from ridgemesh.messaging.store.positions import Position
+from ridgemesh.messaging.store.salvage import Salvager
 from ridgemesh.messaging.store.tracks import TrackReader
 from ridgemesh.messaging.versioned.alert_notices import convert_alert_notice, create_cancellation
 from ridgemesh.messaging.versioned.codec import encode_records
@@ -325,6 +331,62 @@ def test_end_that_a_revoked_coordinator_has_forged_is_ignored(forgery, source):
     simulation.advance_time(60)
     assert SosService(night.node.messenger).list_active_alerts()
     assert entry.encode() in list_log_bodies(night.store) and list_states(night.node) == ["open"]
+
+
+def forge_cancellation(simulation, thief, duration_s):
+    sender = simulation.handhelds[0]
+    notice = Notice(NoticeKind.SOS_CANCEL, raise_alert(simulation, sender))
+    plaintext = encode_record(MessageRecord(1, 1, True, notice))
+    entry = MessageEntry(sender.address, [(bytes(32), COMMAND_RECIPIENT)], plaintext, 1.0)
+    thief.node.messenger.merge_entries([entry.encode()])
+    thief.host.schedule_timer()
+    simulation.advance_time(duration_s)
+    stop_nodes(simulation, thief, *simulation.handhelds)
+
+
+def recover_database(simulation, node, path):
+    roster, utc_s = node.node.messenger.context.roster, node.host.get_utc_s()
+    simulation.crash_node(node)
+    with closing(sqlite3.connect(path)) as copy:
+        node.host.database.backup(copy)
+    node.host.database = open_database(":memory:")
+    salvager = Salvager(node.host.database, lambda store: IncidentLog(store, node.address, roster), utc_s)
+    salvager.merge_files([path], True)
+    simulation.restart_node(node)
+
+
+@pytest.mark.parametrize("is_read_before_the_revocation", [False, True])
+@pytest.mark.parametrize("is_recovered", [False, True])
+def test_forged_end_in_a_checkpoint_stays_void(is_read_before_the_revocation, is_recovered, tmp_path):
+    simulation = create_day_shift()
+    day, night = simulation.coordinators
+    forge_cancellation(simulation, day, 130)
+    simulation.restart_node(night)
+    if is_read_before_the_revocation:
+        simulation.wait_until(lambda: list_states(night.node) == ["cancelled"])
+        night.store.execute_statement("DELETE FROM stream_entries")  # As if its records were overwritten.
+    revoke_node(simulation, day, publisher=night)
+    simulation.advance_time(60)
+    if is_recovered:
+        recover_database(simulation, night, tmp_path / "copy.sqlite")
+        simulation.advance_time(10)
+    assert list_states(night.node) == ["open"]
+
+
+def test_forged_end_that_an_honest_coordinator_has_passed_on_is_void_for_a_newcomer():
+    simulation = create_command_district(3)
+    thief, witness, newcomer = simulation.coordinators
+    simulation.crash_node(newcomer)
+    forge_cancellation(simulation, thief, 3)
+    revoke_node(simulation, thief, publisher=witness)
+    simulation.advance_time(60)
+    simulation.crash_node(simulation.gateways[0])
+    simulation.crash_node(witness)
+    simulation.restart_node(newcomer)
+    checkpoint = [(witness.address, body) for body in list_log_bodies(witness.store)]
+    newcomer.node.replica.streams.merge_entries([], checkpoint)
+    simulation.advance_time(10)
+    assert list_states(newcomer.node) == ["open"]
 
 
 @pytest.mark.parametrize("change", ["revocation", "new team"])

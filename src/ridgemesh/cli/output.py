@@ -133,7 +133,7 @@ def format_inbox_message(message: InboxRecord) -> str:
 
 
 def format_outbox_message(message: OutboxRecord) -> str:
-    detail = _format_status(message)
+    detail = "CONCURRENT  " * message["is_concurrent"] + _format_status(message)
     if message["proof"]:
         detail += f" (proof after {message['proof']['proven_at_s'] - message['created_at_s']:.1f} s)"
         detail += _format_signer(message["proof"]["call_sign"], message["call_sign"])

@@ -82,6 +82,7 @@ class OutboxRecord(MailboxRecord):
     held_by: str | None  # The call sign of the node that has taken a copy of a pending message.
     proof: ProofRecord | None
     is_resent: bool
+    is_concurrent: bool  # Another coordinator has written to the recipient too, and neither knew of that.
     is_shared: bool  # Every coordinator sees it.
     sent_by: str | None  # The author's call sign, if this node has the message only from the incident log.
 

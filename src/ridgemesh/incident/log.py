@@ -33,6 +33,7 @@ from ridgemesh.incident.log_entries import (
 from ridgemesh.messaging.delivery.records import ORDER_KEY_COUNT, MessageRecord, parse_message_record
 from ridgemesh.messaging.model import (
     COMMAND_RECIPIENT,
+    Content,
     EventKind,
     InboxMessage,
     MessageEvent,
@@ -60,7 +61,8 @@ from ridgemesh.messaging.store.notices import list_sent_copies
 from ridgemesh.messaging.store.sos import record_answer_failures
 from ridgemesh.messaging.store.versioned import merge_record
 from ridgemesh.messaging.versioned.alert_notices import is_cancellation_signed
-from ridgemesh.messaging.versioned.codec import parse_records
+from ridgemesh.messaging.versioned.codec import encode_records, parse_records
+from ridgemesh.messaging.versioned.core import create_flag
 from ridgemesh.messaging.versioned.kinds import RecordKind
 
 ALARM_AGE_S_MAX = 72 * 3600  # An older emergency message is history, and is only unread.
@@ -92,6 +94,7 @@ class IncidentLog:
         # The rows that no stream takes before their deadline, because an owner's version may replace them.
         self.provisional_rows: dict[bytes, tuple[int, float]] = {}  # The row id and the deadline, by key.
         self._outcomes: list[OutcomeEntry] = []  # To be applied at the end of the present merge.
+        self._merged_orders: list[OutboxMessage] = []  # The texts that it has added to the outbox.
         self._store = store
         self._roster = roster
         self._own_address = own_address
@@ -157,18 +160,24 @@ class IncidentLog:
     def append_order(self, message_id: bytes, key: int, fix_key: int) -> None:
         self.append_entry(OrderEntry(message_id, key, fix_key))
 
+    def append_flags(self, kind: RecordKind, keys: Sequence[bytes]) -> None:
+        records = [create_flag(kind, key) for key in keys]
+        for record in records:
+            merge_record(self._store, record)
+        self.append_entry(RecordsEntry(encode_records(records)))
+
     def merge_entries(
         self,
         bodies: Sequence[bytes],
         utc_s: float,
         clock_offset_s: float,
-        revoked_sources: Mapping[bytes, bytes] = {},
+        sources: Mapping[bytes, bytes] = {},
     ) -> list[MessageEvent]:
         """Save another log's encoded entries in one commit, and return an event for each changed message.
 
         `utc_s` is the current Unix time, or infinity if it is unknown. An entry that is malformed, or that
-        conflicts with a saved message, enters the log and changes nothing else. So does an unsigned end of
-        an SOS whose body is in `revoked_sources`, with the revoked coordinator that has published it.
+        conflicts with a saved message, enters the log and changes nothing else. `sources` has the
+        coordinator that has published each body.
         """
         messages: list[_Message] = []
         with self._open_merge(messages, utc_s, clock_offset_s):
@@ -179,14 +188,12 @@ class IncidentLog:
                         continue
                     with suppress(MalformedPacketError):
                         self._compare_versions(entry, key)
-                    if not _find_alert_end(entry):  # An end may have been rejected from another source.
+                    if not _has_alert_end(entry):  # Each source of an end counts.
                         continue
                 try:
-                    if data in revoked_sources:
-                        self._check_alert_end(entry, revoked_sources[data])
                     needs_savepoint = not isinstance(entry, ContactEntry | OutcomeEntry)
                     with self._store.open_transaction() if needs_savepoint else nullcontext():
-                        messages += self._apply_entry(entry, utc_s, clock_offset_s)
+                        messages += self._apply_entry(entry, utc_s, clock_offset_s, sources.get(data))
                 except (MalformedPacketError, ConstraintError):
                     self._store.advance_counter(_REJECTION_COUNTER, 1)
         return _create_events(messages)
@@ -195,8 +202,11 @@ class IncidentLog:
     def _open_merge(self, messages: list[_Message], utc_s: float, clock_offset_s: float) -> Iterator[None]:
         """Enclose calls of `_apply_entry`, which leaves outcomes to the end of the transaction."""
         with self._store.open_transaction():
-            self._outcomes.clear()
+            self._outcomes, self._merged_orders = [], []
             yield
+            for order in self._merged_orders:
+                if own_id := log_rows.find_concurrent_order(self._store, order):
+                    self.append_flags(RecordKind.CONCURRENT_ORDER, [order.message_id, own_id])
             messages += self._apply_outcomes(utc_s, clock_offset_s)
             for message in messages:
                 if (
@@ -272,11 +282,11 @@ class IncidentLog:
         return self._head
 
     def _apply_entry(
-        self, entry: LogEntry | OpaqueEntry, utc_s: float, clock_offset_s: float
+        self, entry: LogEntry | OpaqueEntry, utc_s: float, clock_offset_s: float, source: bytes | None = None
     ) -> list[_Message]:
         match entry:
             case MessageEntry():
-                return self._apply_message(entry, utc_s, clock_offset_s)
+                return self._apply_message(entry, utc_s, clock_offset_s, source)
             case OutcomeEntry():
                 self._outcomes.append(entry)
             case ContactEntry():
@@ -297,14 +307,15 @@ class IncidentLog:
                 raise MalformedPacketError(f"log entry of {len(entry.body)} bytes has an unknown layout")
         return []
 
-    def _check_alert_end(self, entry: LogEntry | OpaqueEntry, source: bytes) -> None:
-        """Reject an end of an SOS that `source` may have forged. `SosMonitor` undoes its own closures."""
-        if (
-            isinstance(entry, MessageEntry)
-            and (end := _find_alert_end(entry))
-            and not is_end_attested(self._roster, end, entry.author, source)
-        ):
-            raise MalformedPacketError(f"only the revoked {source.hex()} attests the end of an SOS")
+    def _accept_alert_end(self, entry: MessageEntry, record: MessageRecord, source: bytes) -> bool:
+        """Record that an unsigned end rests on `source`, which `list_void_ends` judges again later."""
+        if self._roster is None or is_end_signed(self._roster, record.content, entry.author):
+            return True
+        for message_id, _ in entry.copies:
+            merge_record(self._store, create_flag(RecordKind.ALERT_END, message_id), source)
+        if is_rejected := source != entry.author and self._roster.is_revoked(source):
+            self._store.advance_counter(_REJECTION_COUNTER, 1)
+        return not is_rejected
 
     def _compare_versions(self, entry: MessageEntry, key: bytes) -> None:
         """Every coordinator gets each version of `entry`, and shows the time nearest to that of writing."""
@@ -358,8 +369,12 @@ class IncidentLog:
         merged_at_s = heard_at_s if utc_s == math.inf else utc_s
         save_logged_contact(self._store, LoggedContact(address, heard_at_s, merged_at_s, clock_offset_s))
 
-    def _apply_message(self, entry: MessageEntry, utc_s: float, clock_offset_s: float) -> list[_Message]:
+    def _apply_message(
+        self, entry: MessageEntry, utc_s: float, clock_offset_s: float, source: bytes | None
+    ) -> list[_Message]:
         record, time_s = parse_message_record(entry.plaintext), entry.saved_at_s
+        if source and _is_alert_end(record) and not self._accept_alert_end(entry, record, source):
+            return []
         order_key = min(record.get_order_key(), ORDER_KEY_COUNT // 2)  # This node's next key must exceed it.
         if entry.author != self._own_address and COMMAND_RECIPIENT in dict(entry.copies).values():
             self._save_contact(entry.author, time_s, utc_s, clock_offset_s)
@@ -385,7 +400,10 @@ class IncidentLog:
                     author=entry.author,
                 )
                 expires_at_s = time_s + entry.expiry_s
-                self._store.add_outbox_message(encoded, recipient, expires_at_s, record.is_emergency, None)
+                row = self._store.add_outbox_message(
+                    encoded, recipient, expires_at_s, record.is_emergency, None
+                )
+                self._merged_orders += [row] * (isinstance(row.content, str) and utc_s < math.inf)
                 bodies = log_rows.list_bodies(self._store, list_outcome_keys(message_id))  # Logged earlier.
                 self._outcomes += [e for e in map(_parse_any_entry, bodies) if isinstance(e, OutcomeEntry)]
             for body in log_rows.list_deferred_amendments(self._store, message_id):
@@ -497,18 +515,20 @@ def _select_valid_proofs(proofs: Sequence[StoredProof]) -> set[StoredProof]:
     }
 
 
-def is_end_attested(roster: Roster | None, end: Notice, author: bytes, source: bytes) -> bool:
-    """Return whether `author` has written `end`, even if its publisher `source` lies."""
-    member = roster.find_record(author) if roster else None
-    return author == source or bool(member and is_cancellation_signed(end, member.public_key))
+def is_end_signed(roster: Roster, end: Content, author: bytes) -> bool:
+    member = roster.find_record(author)
+    return bool(member and isinstance(end, Notice) and is_cancellation_signed(end, member.public_key))
 
 
-def _find_alert_end(entry: MessageEntry) -> Notice | None:
+def _is_alert_end(record: MessageRecord) -> bool:
+    kinds = NoticeKind.SOS_CANCEL, NoticeKind.SOS_CLOSE
+    return isinstance(record.content, Notice) and record.content.kind in kinds
+
+
+def _has_alert_end(entry: MessageEntry) -> bool:
     with suppress(MalformedPacketError):
-        content = parse_message_record(entry.plaintext).content
-        if isinstance(content, Notice) and content.kind in (NoticeKind.SOS_CANCEL, NoticeKind.SOS_CLOSE):
-            return content
-    return None
+        return _is_alert_end(parse_message_record(entry.plaintext))
+    return False
 
 
 def _create_contact(address: bytes, heard_at_s: float) -> ContactEntry:

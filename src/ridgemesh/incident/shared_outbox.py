@@ -95,12 +95,10 @@ class SharedOutbox:
     def handle_roster_change(self, now_s: float) -> None:
         self._is_roster_new, self._poll_due_s = True, now_s
 
-    def merge_entries(self, bodies: list[bytes], revoked_sources: Mapping[bytes, bytes] = {}) -> None:
+    def merge_entries(self, bodies: list[bytes], sources: Mapping[bytes, bytes] = {}) -> None:
         context = self._context
         self._emit_events(
-            self._log.merge_entries(
-                bodies, context.get_utc_s(), context.clock.get_offset_s(), revoked_sources
-            )
+            self._log.merge_entries(bodies, context.get_utc_s(), context.clock.get_offset_s(), sources)
         )
 
     def handle_timer(self, now_s: float) -> None:

@@ -10,7 +10,7 @@ from hashlib import sha256
 
 from ridgemesh.core.errors import InputError, NotFoundError, StorageError
 from ridgemesh.incident.sos import SOS_EXPIRY_S, SosAlert, SosService
-from ridgemesh.incident.void_ends import VoidEnds
+from ridgemesh.incident.void_ends import list_void_ends
 from ridgemesh.messaging.messenger import Messenger
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, InboxMessage, Notice, NoticeKind, get_notice
 from ridgemesh.messaging.store.conversations import get_steady_time_s
@@ -47,7 +47,6 @@ class SosMonitor:
         self._service = SosService(messenger)
         self._acquire_lease = acquire_lease or (lambda lease_id, now_s: True)
         self._repeated_ids: dict[bytes, float] = {}  # Ended alerts that were repeated, with the timeout.
-        self._void_ends = VoidEnds(self._context)
         self._void_ids: dict[bytes, set[bytes]] = {}  # The message ids of those, by notice id.
         self._checked_states: dict[bytes, object] = {}  # By notice id, as of the last check of its void ends.
         self._is_waiting = False  # The last poll has left a task to its delay or to a lease.
@@ -97,7 +96,7 @@ class SosMonitor:
                 relayable_ids = list_relayable_cancellation_ids(self._store, oldest_s)
                 tasks += [(notice_id, self._relay_cancellation) for notice_id in relayable_ids]
                 self._void_ids = {}
-                for end in self._void_ends.list_void_ends():
+                for end in list_void_ends(context):
                     self._void_ids.setdefault(get_notice(end).notice_id, set()).add(end.message_id)
                 tasks += [(notice_id, self._undo_void_ends) for notice_id in self._void_ids]
                 tasks += [(notice_id, self._repeat_end) for notice_id in self._repeated_ids]

@@ -151,6 +151,7 @@ class CoordinatorNode(BackboneEndpointNode):
 
     def get_status(self, now_s: float) -> dict[str, Any]:
         status = super().get_status(now_s)
+        status["messages"]["warnings"] += self.replica.list_warnings()
         if self.planner.state != "inactive":
             status["cell_plan"] = self.planner.get_status(now_s)
         return status | {

@@ -19,6 +19,7 @@ from support.stream_log import (
 from ridgemesh.core.errors import StorageError
 from ridgemesh.core.radio_packet import PacketKind
 from ridgemesh.gateway.log_store.messages import Poll
+from ridgemesh.gateway.log_store.ring import PAGE_BYTES
 from ridgemesh.incident.sos import SosService
 from ridgemesh.messaging.model import COMMAND_RECIPIENT
 from ridgemesh.node import command_transport
@@ -264,3 +265,19 @@ def test_nothing_states_a_commit_before_its_sync(has_failed):
             or handheld.get_status(message_id) == "delivered"
         )
     )
+
+
+def test_lone_coordinator_warns_before_a_store_is_full_until_a_second_has_read_it():
+    with patch("ridgemesh.testbed.sim.host.DEFAULT_STORE_BYTES", 6 * PAGE_BYTES):
+        simulation = create_command_district()
+    (lone, second), handheld = simulation.coordinators, simulation.handhelds[0]
+    simulation.crash_node(second)
+    store = simulation.gateways[0].node.boundary._log.store
+    while not (warnings := lone.get_node_status()["messages"]["warnings"]):
+        deliver_message(simulation, handheld, LONG_TEXT)
+        simulation.advance_time(10)
+        assert not store.refused_count
+    assert "The log store of gateway0 is 7" in warnings[0]
+    start_coordinator(simulation, second)
+    simulation.advance_time(70)
+    assert not lone.get_node_status()["messages"]["warnings"]

@@ -39,6 +39,8 @@ from ridgemesh.messaging.model import (
     RequestKey,
     TypedPayload,
 )
+from ridgemesh.messaging.store.versioned import read_record
+from ridgemesh.messaging.versioned.kinds import RecordKind
 from ridgemesh.node.names import format_call_sign, resolve_address
 
 if TYPE_CHECKING:
@@ -154,6 +156,7 @@ def create_outbox_record(
         "held_by": None,
         "proof": _format_proof(message, signer_call_sign or call_sign),
         "is_resent": is_resent,
+        "is_concurrent": False,
         "is_shared": message.is_shared,
         "sent_by": sent_by,
     }
@@ -287,6 +290,9 @@ class Mailbox:
         )
         record["is_private"] = self._is_private(message)
         record["held_by"] = self.format_holder(message.message_id, message.status)
+        record["is_concurrent"] = bool(
+            read_record(self.store, RecordKind.CONCURRENT_ORDER, message.message_id).fields
+        )
         return record
 
     def has_private_conversation(self, peer: bytes) -> bool:

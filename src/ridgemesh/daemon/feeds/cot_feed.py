@@ -160,12 +160,11 @@ class CotFeed:
         working_from_s = math.inf if self._has_lost_connection else -math.inf
         while True:
             has_stalled = is_stalled()
-            self._is_log_forwarded = self._arbiter.acquire_feed(
-                server_name, time.monotonic() > working_from_s and not has_stalled
-            )
+            is_working = time.monotonic() > working_from_s and not has_stalled
+            self._is_log_forwarded = self._arbiter.acquire_feed(server_name, is_working)
             if has_stalled and not self._is_log_forwarded:
                 raise _StallError("the server acknowledges no data")
-            now_s, events = time.monotonic(), self._list_events()
+            now_s, events = time.monotonic(), self._list_events(server_name, is_working)
             self._save_applied_ends()
             due_times_s = {state: due_times_s.get(state, -math.inf) for state in events}
             # Changes precede repetitions, of which thousands can be due. The rest waits for the next poll.
@@ -188,7 +187,9 @@ class CotFeed:
                 write_ended_uids(self._context.store, self._applied_ends)
                 self._stored_ends = self._applied_ends
 
-    def _list_events(self) -> dict[Hashable, Callable[[], bytes]]:
+    def _list_events(
+        self, server_name: str | None = None, is_working: bool = True
+    ) -> dict[Hashable, Callable[[], bytes]]:
         """Return an encoder for each current event, alerts first, keyed by the state that it reports."""
         utc_s = time.time()
         positions = self._positions.read_positions()
@@ -208,7 +209,13 @@ class CotFeed:
                 if alert.end:  # From now on, this node's own log says whether the end is valid.
                     self._peer_events.forget_end(get_alert_uid(author, notice.notice_id))
                 is_obsolete = not alert.end and self._is_alert_obsolete(author, notice.notice_id, fix)
-                if (self._is_log_forwarded or not is_shared or alert in missed_alerts) and not is_obsolete:
+                if is_shared:
+                    is_forwarded = self._is_log_forwarded or alert in missed_alerts
+                else:  # The holder of its lease may never get the end.
+                    is_forwarded = bool(alert.end) or self._arbiter.acquire_item(
+                        server_name, notice.notice_id, is_working
+                    )
+                if is_forwarded and not is_obsolete:
                     events[state] = partial(encode_alert, *state, utc_s)
                     if not alert.end:
                         self._raised_at_s[notice.notice_id] = self._context.clock.get_steady_s()

@@ -47,6 +47,14 @@ class FeedArbiter:
             return True
         return replica.acquire_lease(sha256(server_name.encode()).digest(), self._get_time_s(), is_working)
 
+    def acquire_item(self, server_name: str | None, item_id: bytes, is_working: bool) -> bool:
+        """Select one of the coordinators that have a private item, which the feed's holder may lack."""
+        if self._replica is None or server_name is None:
+            return True
+        lease_id = sha256(item_id + server_name.encode()).digest()
+        self._replica.acquire_lease(lease_id, now_s := self._get_time_s(), is_working)
+        return not self._replica.leases.is_leased_to_peer(lease_id, now_s)  # An SOS awaits no rival claim.
+
     def _is_starting(self, replica: ArbitratingReplica) -> bool:
         """A slow peer is awaited only once, because a flapping uplink would renew that wait without end."""
         now_s = self._get_time_s()

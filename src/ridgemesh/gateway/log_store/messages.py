@@ -55,6 +55,7 @@ class Summary(LogMessage, tag=1):
     start_position: Count
     end_position: Count
     runs: list[Run]
+    retained_percent: Count = 0  # Of the ring. It cannot be overwritten until a second coordinator has it.
 
 
 class Read(LogMessage, tag=2):

@@ -46,6 +46,10 @@ class PartRing:
         """The start of the oldest page that has not been overwritten."""
         return max(-(-self.end_position // PAGE_BYTES) - self._page_count, 0) * PAGE_BYTES
 
+    def get_retained_percent(self) -> int:
+        retained_bytes = max(self.end_position - self.released_position, 0)
+        return 100 * retained_bytes // (max(self._page_count - 1, 1) * PAGE_BYTES)
+
     def has_room(self, size_bytes: int) -> bool:
         page_number = self._get_next_position(size_bytes) // PAGE_BYTES
         return (page_number + 1 - self._page_count) * PAGE_BYTES <= self.released_position

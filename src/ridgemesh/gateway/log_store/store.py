@@ -174,6 +174,7 @@ class LogStore:
             start,
             end,
             list(runs.values()),
+            ring.get_retained_percent(),
         )
 
     def _read_parts(self, ring: PartRing, read: Read) -> Parts:

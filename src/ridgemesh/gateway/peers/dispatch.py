@@ -28,7 +28,7 @@ _FORWARDED_SEARCH_INDEX = 2
 _OWNER_ATTEMPT_COUNT = 3  # Later attempts to reach `command` go to several coordinators.
 _COORDINATOR_PENDING_COUNT_MAX = 1024
 # A congested hub causes timeouts, so a timeout must not multiply a routine packet by the size of a region.
-# With more members of a role than this, searches after a timeout are paced, and ask few coordinators.
+# With more members of a role than this, searches after a timeout are paced, and start with few coordinators.
 _UNPACED_COUNT_MAX, _SEARCH_INTERVAL_S, _SEARCHED_COORDINATOR_COUNT = 20, 20.0, 4
 
 
@@ -249,7 +249,8 @@ class Dispatcher:
         everyone, packet = self._channel.roster.list_short_addresses(Role.COORDINATOR), pending.packet
         responsive, is_paced = owners.list_owners(now_s), len(everyone) > _UNPACED_COUNT_MAX
         if is_paced and (pending.attempt_count or not responsive):
-            count = _SEARCHED_COORDINATOR_COUNT << pending.attempt_count * packet.is_emergency
+            doubling_count = pending.attempt_count - (0 if packet.is_emergency else _OWNER_ATTEMPT_COUNT - 1)
+            count = _SEARCHED_COORDINATOR_COUNT << max(doubling_count, 0)
             everyone = sorted({*responsive, *self._random.sample(everyone, min(count, len(everyone)))})
         if packet.is_emergency and (pending.attempt_count or not responsive):
             return responsive if responsive and pending.attempt_count == 1 else everyone, 0

@@ -40,6 +40,7 @@ _REPLY_TIMEOUT_S = 2.5
 _REPLY_ROUND_TRIP_COUNT = 7
 _JOIN_TIMEOUT_S = 120.0
 _STORAGE_RETRY_S = 1.0
+_WARNING_PERCENT = 75
 _OWNERSHIP_HOLD_DOWN_S = 10.0  # After a storage failure.
 _ADOPTION_INTERVAL_S = 0.05
 # More old rows than this are numbered only after the catch-up, in which other streams may settle them.
@@ -225,6 +226,21 @@ class StreamReplica:
             "single_copy_entry_count": self.commits.count_single_copies(self.streams.own_end),
             "last_error": self.errors.last_error,
         }
+
+    def list_warnings(self) -> list[str]:
+        summaries = {
+            gateway: store.summary
+            for gateway, store in self.reader.stores.items()
+            if store.summary and store.is_responsive and store.summary.checkpoint_bytes_max
+        }
+        gateway = max(summaries, key=lambda gateway: summaries[gateway].retained_percent, default=0)
+        if not gateway or (percent := min(summaries[gateway].retained_percent, 100)) < _WARNING_PERCENT:
+            return []
+        return [
+            f"The log store of {self._roster.read_record(gateway).call_sign} is {percent}% full. Once it is"
+            " full, new messages can have only one copy. Start a second coordinator until it has caught up,"
+            " or raise limits.log_store_mib."
+        ]
 
     def record_storage_failures(self, now_s: float) -> None:
         if self._failure_count != self._context.store.failure_count:

@@ -150,12 +150,12 @@ class StreamLog:
         if not (bodies := [body for _, body in sources]):
             return
         revoked = set(filter(self._is_revoked, {author for author, _ in sources}))
-        attested = {body for author, body in sources if author not in revoked}
+        authors = {body: author for author, body in sorted(sources, key=lambda item: item[0] not in revoked)}
         with self._sync.open_transaction():
             last_row_id = self._log.read_head().row_id
-            self._merge_bodies(bodies, {body: author for author, body in sources if body not in attested})
+            self._merge_bodies(bodies, authors)
             new_rows = log_rows.list_rows(self._store, last_row_id, self._log.read_head().row_id)
-            rows = {row.body: row for row in new_rows}
+            rows = {row.body: row for row in new_rows if row.body in authors}  # Others are this node's.
             keys = {body: compute_entry_key(body) for body in bodies if body not in rows}
             rows_by_key = {row.key: row for row in log_rows.find_rows(self._store, list(keys.values()))}
             rows |= {body: rows_by_key[key] for body, key in keys.items()}

@@ -5,7 +5,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from typing import Any, NamedTuple
 from zlib import crc32
 
-from ridgemesh.messaging.model import InboxMessage
+from ridgemesh.messaging.model import InboxMessage, OutboxMessage
 from ridgemesh.messaging.store.messages import DamagedRowError, MessageStore, format_placeholders
 
 REPLAY_COUNTER = "log_replay_row_id"  # The rows before it are still to be applied again. If it is 0, all are.
@@ -76,6 +76,19 @@ def list_undelivered_shared_ids(store: MessageStore) -> list[tuple[bytes, bool]]
 
 def find_logged_reception(store: MessageStore, message_id: bytes) -> InboxMessage | None:
     return next(iter(store.select_inbox("WHERE message_id = ? AND is_to_command", message_id)), None)
+
+
+def find_concurrent_order(store: MessageStore, order: OutboxMessage) -> bytes | None:
+    """Return the id of the next text for the recipient of a peer's `order`, if this node wrote that first.
+
+    A key exceeds all that its author has seen, so neither author knew the other's text.
+    """
+    successors = store.select_outbox(
+        "WHERE recipient = ? AND NOT is_report AND coalesce(order_key, 0) >= ? AND +row_id != ? AND is_shared"
+        " AND notice_kind IS NULL ORDER BY coalesce(order_key, 0) LIMIT 1",
+        *(order.recipient, order.order_key, order.row_id),
+    )
+    return next((m.message_id for m in successors if not m.author and m.content != order.content), None)
 
 
 def restore_saved_time(store: MessageStore, message_id: bytes, saved_at_s: float) -> None:

@@ -8,7 +8,7 @@ from collections.abc import Iterable, Sequence
 from zlib import crc32
 
 from ridgemesh.messaging.store.log_rows import LogRow, parse_row
-from ridgemesh.messaging.store.messages import MessageStore, format_placeholders
+from ridgemesh.messaging.store.messages import MessageStore
 
 _BOUND = struct.Struct(">Q")
 
@@ -52,15 +52,6 @@ def list_entries(store: MessageStore, number: int, first: int, end: int) -> Sequ
         if checksum == _compute_checksum(sequence, row.key, version):
             entries.append((sequence, row._replace(body=version) if version and row.body else row))
     return entries
-
-
-def find_keys(store: MessageStore, number: int, keys: Sequence[bytes]) -> list[bytes]:
-    """Return those of `keys` that the stream has. It reads the whole stream."""
-    query = (
-        f"SELECT key FROM incident_log WHERE key IN ({format_placeholders(keys)})"
-        " AND +row_id IN (SELECT row_id FROM stream_entries WHERE stream_number = ?)"
-    )
-    return [key for (key,) in store.execute_statement(query, *keys, number)]
 
 
 def _compute_checksum(sequence: int, key: bytes, version: bytes | None) -> int:

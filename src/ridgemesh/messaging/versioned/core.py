@@ -88,6 +88,11 @@ def create_constant(data: Data = None) -> tuple[Value, ...]:
     return (Value(((SHARED_WRITER, 0),), data),)
 
 
+def create_flag(kind: int, key: bytes) -> VersionedRecord:
+    """Return a record that only has to be present."""
+    return VersionedRecord(kind, key, {0: create_constant()})
+
+
 def merge_values(values: Iterable[Value]) -> tuple[Value, ...]:
     """Return the `values` that none supersedes, by descending sequence. Any tie is broken by content."""
     ranked = sorted(set(values), key=lambda v: (v.sequence, v.version, ascii(v.data)), reverse=True)

@@ -21,6 +21,9 @@ class RecordKind(IntEnum):
     CLUE = 12  # By its marker's id.
     TEAM_VIEW = 13  # By the short address of the handheld that asked for it.
     PHOTO = 14  # By the start of its SHA-256.
+    # These two have no data, and are keyed by a message id.
+    ALERT_END = 20  # At each coordinator that has published an unsigned end. In the replica, the end is void.
+    CONCURRENT_ORDER = 21
 
 
 LOCAL_KINDS = RecordKind.LOGGED_FIX, RecordKind.NEWEST_FIX

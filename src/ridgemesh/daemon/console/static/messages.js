@@ -60,6 +60,7 @@ function createMessage(message, heading) {
       {},
       createElement("small", {}, time),
       message.is_late && createChip("warning", "Arrived late"),
+      message.is_concurrent && createChip("warning", "Concurrent with another coordinator's order"),
       message.is_delayed && createChip("warning", "Delayed"),
       ...(isSent ? createDeliveryState(message) : []),
     ),
