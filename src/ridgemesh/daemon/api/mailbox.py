@@ -39,8 +39,6 @@ from ridgemesh.messaging.model import (
     RequestKey,
     TypedPayload,
 )
-from ridgemesh.messaging.store.versioned import read_record
-from ridgemesh.messaging.versioned.kinds import RecordKind
 from ridgemesh.node.names import format_call_sign, resolve_address
 
 if TYPE_CHECKING:
@@ -290,9 +288,7 @@ class Mailbox:
         )
         record["is_private"] = self._is_private(message)
         record["held_by"] = self.format_holder(message.message_id, message.status)
-        record["is_concurrent"] = bool(
-            read_record(self.store, RecordKind.CONCURRENT_ORDER, message.message_id).fields
-        )
+        record["is_concurrent"] = self.store.is_order_concurrent(message.message_id)
         return record
 
     def has_private_conversation(self, peer: bytes) -> bool:

@@ -70,11 +70,13 @@ def save_inbox_message(
         return _complete_notice(store, copy, message) if isinstance(message.content, Notice) else None
     columns |= compute_order_columns(store, message, order)
     if order.fix_key is not None:  # A later fix of unknown age is at least as new as this one.
-        store.execute_statement(
+        store.execute_statement(  # The next dated fix has done this for those beyond it.
             "UPDATE inbox SET assigned_fixed_at_s = ?1"
-            " WHERE sender = ?2 AND fix_order_key > ?3 AND fix_age_s = ?4 AND fixed_at_s < ?1",
+            " WHERE sender = ?2 AND fix_order_key > ?3 AND fix_age_s = ?4 AND fixed_at_s < ?1"
+            " AND fix_order_key <= coalesce((SELECT fix_order_key FROM inbox WHERE sender = ?2"
+            " AND fix_order_key > ?3 AND fix_age_s < ?4 ORDER BY fix_order_key LIMIT 1), ?5)",
             *(columns["assigned_fixed_at_s"], message.sender, columns["assigned_fix_order_key"]),
-            FIX_AGE_S_MAX,
+            *(FIX_AGE_S_MAX, _STORED_KEY_MAX),
         )
     return store.add_inbox_message(message, **columns)
 
@@ -146,9 +148,14 @@ def find_other_copy(store: MessageStore, message: InboxMessage, order: WrittenOr
         selection = "notice_kind = 'payload' AND notice_id = ? AND +sender = ?"
         values = compute_payload_checksum(content.payload_type, content.data), message.sender, *values
     else:
-        selection = "order_key >= ? AND sender = ? AND NOT is_report"
-        key_min = min(order.key, int(message.created_at_s) * SEQUENCE_COUNT) - _UNASSIGNED_KEY_ERROR
-        values = key_min, message.sender, *values
+        # The index alone rejects most of the later texts, of which a catch-up has many.
+        selection = (
+            "order_key >= ? AND sender = ? AND NOT is_report"
+            f" AND (order_key <= ? OR (order_key - ?) % {SEQUENCE_COUNT} = 0)"
+        )
+        time_key = int(message.created_at_s) * SEQUENCE_COUNT
+        key_min, key_max = min(order.key, time_key) - _UNASSIGNED_KEY_ERROR, time_key + SEQUENCE_COUNT
+        values = key_min, message.sender, key_max, order.key, *values
     copies = store.select_inbox(f"WHERE {selection} AND {identity} ORDER BY length(text) DESC", *values)
     matches = (c for c in copies if _is_part_of(content, c.content) or _is_part_of(c.content, content))
     return next(matches, None)

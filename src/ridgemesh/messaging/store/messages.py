@@ -42,8 +42,9 @@ from ridgemesh.messaging.store.checksums import (
 from ridgemesh.messaging.store.errors import DAMAGE_HINT
 from ridgemesh.messaging.store.errors import ConstraintError as ConstraintError
 from ridgemesh.messaging.store.errors import DamagedRowError as DamagedRowError
-from ridgemesh.messaging.store.versioned import merge_message
+from ridgemesh.messaging.store.versioned import merge_message, read_record
 from ridgemesh.messaging.track_report import TrackReport
+from ridgemesh.messaging.versioned.kinds import RecordKind
 
 PAGE_SIZE_DEFAULT = 100
 RECOVERY_COUNTER = "database_recoveries"
@@ -213,6 +214,9 @@ class MessageStore:
 
     def has_outbox_message(self, message_id: bytes) -> bool:
         return bool(self.execute_statement("SELECT 1 FROM outbox WHERE message_id = ?", message_id))
+
+    def is_order_concurrent(self, message_id: bytes) -> bool:
+        return bool(read_record(self, RecordKind.CONCURRENT_ORDER, message_id).fields)
 
     def get_plaintext(self, message_id: bytes) -> bytes:
         """Return the record of a pending message, what `mark_failed` has kept, or no bytes."""
