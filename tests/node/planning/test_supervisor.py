@@ -298,7 +298,7 @@ def test_crowd_moves_a_relay_to_the_other_tree(has_busy_senders):
 
 
 def test_measured_utilization_moves_a_relay_that_the_counts_would_leave():
-    district = create_planned_district(links=[*LINKS[:2], *create_chain("gateway1", "relay1", margin_db=4)])
+    district = create_planned_district(links=[*LINKS[:2], *create_chain("gateway1", "relay1", margin_db=3.5)])
     gateway, relay = district.addresses["gateway0"], district.addresses["relay1"]
     district.advance_time(700)
     assert district.shares[relay].root == gateway

@@ -94,7 +94,7 @@ def test_period_grows_with_the_load():
 
 
 def test_survey_without_a_root_gives_no_share():
-    assert plan_survey(create_survey([], [(1, 2, 20)], [(1, {1: 20})])) == ({}, {}, 0)
+    assert plan_survey(create_survey([], [(1, 2, 20)], [(1, {1: 20})])) == ({}, {}, 0, {})
 
 
 @pytest.mark.parametrize("frequency_count", [2, 17])

@@ -33,6 +33,8 @@ _PLAIN_LEVEL_DB = 10  # Without signal reports.
 _REPORT_DELAY_S = 60.0, 180.0  # In contention. After a boot, most neighbors have been heard by then.
 _REPORT_INTERVAL_MIN_S, _REPORT_INTERVAL_MAX_S, _REPORT_INTERVAL_GROWTH = 200.0, 3600.0, 3
 _CELL_REPORT_INTERVAL_MAX_S = 600.0  # They state the utilization.
+_NEWS_DELAY_S = 45.0  # In a cell, after a new neighbor or a change of a high utilization.
+_BUSY_UTILIZATION, _UTILIZATION_STEP = 0.68, 0.07
 _LOAD_MEMORY_S = 120.0
 _EARLY_REPORT_MESSAGE_COUNT = 2  # While its cell can start, a root reports after so many messages.
 
@@ -60,7 +62,8 @@ class PlanReporter:
         cell_count = _CELL_COUNT_MAX if context.role is Role.GATEWAY else 1
         self._traffic = AddressTable(arena, "survey_traffic", cell_count, "B", _CellTraffic)
         self._due_s, self._interval_s = now_s + context.random.uniform(*_REPORT_DELAY_S), 0.0
-        self._path_hash = self._message_count = 0
+        self._path_hash = self._message_count = self._reported_link_count = 0
+        self._reported_utilization = _BUSY_UTILIZATION
         self.timer_s = math.inf  # For `is_early_report_due`.
         self._load, self._load_updated_s = 0.0, now_s
 
@@ -70,15 +73,20 @@ class PlanReporter:
         if not radio.has_uplink:
             return False
         is_in_cell = radio.cell_access.is_in_cell
-        path_hash = hash((*radio.get_status(now_s)["path"], is_in_cell))
+        path_hash = hash((*radio.get_status(now_s)["path"], is_in_cell, radio.cell_access.is_modem_slow))
         if path_hash != self._path_hash:
             self._path_hash, self._interval_s = path_hash, 0
             if is_in_cell or not radio.parent:  # It may need another share, and a root's reports are free.
                 self._due_s = now_s
             else:
                 self._due_s = min(self._due_s, now_s + self._context.random.uniform(*_REPORT_DELAY_S))
+        utilization = max(radio.cell_access.utilization, _BUSY_UTILIZATION)
+        has_news = abs(utilization - self._reported_utilization) >= _UTILIZATION_STEP
+        if is_in_cell and (has_news or len(self._levels) > self._reported_link_count):
+            self._due_s = min(self._due_s, now_s + _NEWS_DELAY_S)
         if now_s < self._due_s:
             return False
+        self._reported_link_count, self._reported_utilization = len(self._levels), utilization
         interval_s = max(_REPORT_INTERVAL_GROWTH * self._interval_s, _REPORT_INTERVAL_MIN_S)
         interval_max_s = _CELL_REPORT_INTERVAL_MAX_S if is_in_cell else _REPORT_INTERVAL_MAX_S
         self._interval_s = min(interval_s, interval_max_s) if radio.parent else TREE_REPORT_INTERVAL_S

@@ -46,6 +46,7 @@ _SURVEY_TIMEOUT_S, _UNREPORTED_SHARE_MAX = 90.0, 0.25
 _SETTLING_S = 45.0  # After a plan takes effect, the routes follow it.
 _DELIVERY_TIMEOUT_S, _UNCONFIRMED_SHARE_MAX = 40.0, 0.1  # Of a first plan that is needed at once.
 _REVIEW_INTERVAL_MIN_S, _REVIEW_INTERVAL_MAX_S = 150.0, 600.0  # It doubles, as the survey becomes complete.
+_CELL_REVIEW_INTERVAL_S = 60.0
 _DESIGN_RATE_PER_HOUR = 20  # Of a handheld. A plan for this peak also serves any lower load.
 _UTILIZATION_CHANGE_MAX, _PATH_COST_CHANGE_MAX = 0.15, 0.3  # Both are part of a cell's first price.
 
@@ -75,6 +76,7 @@ class PlanSupervisor:
         self._planned_s = self._start_s = -math.inf  # Of the first shares, and of the last order to start.
         self._review_interval_s = _REVIEW_INTERVAL_MIN_S
         self._retries: dict[int, tuple[float, float]] = {}  # The next attempt and the interval, by relay.
+        self._corrections: dict[int, float] = {}  # Of the last plan.
         self._silent_relays: set[int] = set()  # They have ignored requests while the load was low.
 
     def receive_message(self, sender: int, message: bytes, now_s: float) -> None:
@@ -134,7 +136,7 @@ class PlanSupervisor:
                 self._send_message(relay, ADDRESS.pack(relay) + START_NOTICE_S.to_bytes(), now_s)
                 self.state, self._start_s = "cells", now_s + START_NOTICE_S
                 if not has_cells:
-                    self._settled_s = self._start_s + 3 * _SETTLING_S
+                    self._settled_s = self._review_due_s = self._start_s + 3 * _SETTLING_S
 
     def _update_shares(
         self, gateways: dict[int, int], clock: tuple[bytes, float], has_cells: bool, now_s: float
@@ -152,7 +154,8 @@ class PlanSupervisor:
             self.state, self._review_due_s = "surveying", now_s
             return
         elif now_s >= self._review_due_s or inputs != self._reviewed_inputs:
-            self._reviewed_inputs, self._review_due_s = inputs, now_s + self._review_interval_s
+            interval_s = _CELL_REVIEW_INTERVAL_S if has_cells else self._review_interval_s
+            self._reviewed_inputs, self._review_due_s = inputs, now_s + interval_s
             self._review_interval_s = min(2 * self._review_interval_s, _REVIEW_INTERVAL_MAX_S)
             refusal, plan = yield from self._create_plan(template, now_s)
             self.state = refusal or ("cells" if has_cells else "contention")
@@ -208,8 +211,9 @@ class PlanSupervisor:
             self._random,
             template.version,
             template.effective_s,
-            previous if previous.frequencies else None,
+            previous._replace(corrections=self._corrections) if previous.frequencies else None,
         )
+        self._corrections = plan.corrections if self._table.has_cells(now_s) else {}
         return ("", plan) if plan.interference <= INTERFERENCE_MAX else ("too_few_frequencies", None)
 
     def _send_heartbeats(self, now_s: float) -> None:

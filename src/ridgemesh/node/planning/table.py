@@ -17,11 +17,11 @@ from ridgemesh.node.planning.messages import (
     parse_tree_report,
 )
 from ridgemesh.node.planning.reporter import TREE_REPORT_INTERVAL_S
+from ridgemesh.radio.access.cells.discovery import COMPLETE_SURVEY_S
 from ridgemesh.radio.access.cells.plan import RelayPlan
 from ridgemesh.radio.planning import density
 from ridgemesh.radio.planning.planner import Arrangement
 from ridgemesh.radio.planning.survey import (
-    CellMeasurements,
     Survey,
     estimate_handheld_levels,
     number_handhelds,
@@ -31,8 +31,10 @@ _ABSENCE_TIMEOUT_S = 3.5 * TREE_REPORT_INTERVAL_S
 _COUNT_RETENTION = 0.95  # At each report. After a restart, a gateway needs minutes to learn its handhelds.
 _RECOVERY_S = 600.0  # After a relay's return, its links may still be out of use for this long.
 _SUSPICION_S = 1800.0
+_ASSUMED_LINK_MIN_DB, _ASSUMED_LINK_LOSS_DB = 6.0, 2.0  # Of a link that only one end could hear.
 _SURGE_MEMORY_S = 15.0
-_TRAFFIC_MEMORY_S = 900.0
+_TRAFFIC_MEMORY_S = 450.0
+_UTILIZATION_LAG_S = 450.0  # After a branch has left, a relay's reports still show its load.
 
 
 class _Sighting(NamedTuple):
@@ -56,6 +58,8 @@ class SurveyTable:
         self._trees: dict[int, tuple[TreeReport, float]] = {}  # By gateway, with the time of arrival.
         self._sightings: dict[int, _Sighting] = {}  # By relay.
         self._returned_s: dict[int, float] = {}  # From a restart, an absence or an outage of the uplink.
+        self._relieved_s: dict[int, float] = {}  # When a relay last lost a branch, or its own parent.
+        self._survey_spans_s: dict[int, tuple[float, float]] = {}  # From a relay's first report to its cell.
         self._departures: dict[tuple[int, int], _Departure] = {}  # By child and planned parent.
         self._surge_count, self._updated_s = 0.0, -math.inf
         self._message_counts: dict[int, float] = {}  # By relay. Both decay from `_updated_s`.
@@ -74,9 +78,23 @@ class SurveyTable:
             self._record_sighting(reporter, previous.handheld_count if previous else 0, gateway, now_s)
         if not report.version:
             self._returned_s[reporter] = now_s
+        start_s, end_s = self._survey_spans_s.get(reporter, (now_s, math.inf))
+        self._survey_spans_s[reporter] = (
+            start_s,
+            math.inf if report.utilization is None else min(end_s, now_s),
+        )
+        if (last := self.links.get(reporter)) and last.parent != report.parent:
+            self._relieved_s |= dict.fromkeys(self._list_path(reporter), now_s)
         levels_db = self.links[reporter].levels_db if reporter in self.links else {}
         levels_db |= {peer: level_db for peer, level_db in report.levels_db.items() if self._is_relay(peer)}
         self.links[reporter] = report._replace(levels_db=levels_db)
+
+    def _list_path(self, relay: int) -> list[int]:
+        """Return `relay` and its reported ancestors. Reports can form a cycle."""
+        path = [relay]
+        while (parent := self.links[path[-1]].parent) in self.links and parent not in path:
+            path.append(parent)
+        return path
 
     def _record_tree(self, gateway: int, tree: TreeReport, now_s: float) -> None:
         listed = {cell.relay for cell in self._trees[gateway][0].cells} if gateway in self._trees else set()
@@ -174,6 +192,11 @@ class SurveyTable:
         returned_s = max(self._returned_s.get(relay, -math.inf) for relay in (child, parent))
         return max(seen_s - previous_s, now_s - seen_s) < _SUSPICION_S and returned_s < seen_s - _RECOVERY_S
 
+    def _has_short_survey(self, relay: int) -> bool:
+        """Return whether `relay` entered its cell before it could hear all its neighbors in contention."""
+        start_s, end_s = self._survey_spans_s[relay]
+        return end_s - start_s < COMPLETE_SURVEY_S
+
     def create_survey(self, now_s: float) -> Survey:
         """Omit the relays that have not reported their links."""
         gateways = {relay: via for relay, via in self.list_gateways(now_s).items() if relay in self.links}
@@ -187,16 +210,23 @@ class SurveyTable:
             parent = self.links[relay].parent
             if parent in levels_db[relay]:
                 levels_db[parent].setdefault(relay, levels_db[relay][parent])
+        for relay in gateways:
+            for peer, level_db in levels_db[relay].items():
+                if level_db >= _ASSUMED_LINK_MIN_DB and self._has_short_survey(peer):
+                    levels_db[peer].setdefault(relay, level_db - _ASSUMED_LINK_LOSS_DB)
         sizes = self.estimate_cell_sizes(gateways)
-        utilizations = {relay: u for relay in gateways if (u := self.links[relay].utilization) is not None}
-        measurements = CellMeasurements(
-            sum(self.list_loads_per_hour(now_s)), number_handhelds(sizes), utilizations
-        )
+        utilizations = {
+            relay: utilization
+            for relay in gateways
+            if (utilization := self.links[relay].utilization) is not None
+            and now_s >= self._relieved_s.get(relay, -math.inf) + _UTILIZATION_LAG_S
+        }
         return Survey(
             roots=frozenset(relay for relay, gateway in gateways.items() if relay == gateway),
             relay_levels_db=levels_db,
             handheld_levels_db=estimate_handheld_levels(density.select_nearby_links(levels_db), sizes),
-            measurements=measurements if self.has_cells(now_s) else None,
+            utilizations=utilizations,
+            cells=number_handhelds(sizes),
             failed_links=frozenset(
                 frozenset(ends) for ends in self._departures if self._is_link_suspect(*ends, now_s)
             ),

@@ -19,7 +19,10 @@ class PlannerSettings:
     cell_message_s: float = 1.39
     link_message_s: float = 0.762
     exchange_s: float = 1.04  # An empty poll and its response.
-    exchanges_per_visit: float = 1.42
+    parent_link_share: float = 0.75  # Of `link_message_s`. A child also waits for its polls.
+    exchanges_per_visit: float = 1.7  # At the parent.
+    visit_attempt_power: float = 3.0  # A child that misses a poll waits for long.
+    idle_work_share: float = 0.08  # Beacons, reports and unused grants.
     cell_frame_s: float = 0.584  # An empty cell frame, until its window opens.
 
     price_gain: float = 1.92
@@ -35,8 +38,17 @@ class PlannerSettings:
     two_hop_conflict: float = 0.1
     idle_duty: float = 0.05  # The share of time in which an empty cell transmits.
 
-    # A revision changes a parent or a frequency only for this gain. The latter is for each handheld.
-    parent_change_cost: float = 4.0
+    # Each relay and each link of a path multiplies the late share by the exponential of its lateness.
+    late_share_min: float = 0.0035
+    saturation_lateness: float = 3.9  # Of a cell's own messages, at a utilization of 1.
+    transit_lateness: float = 0.62  # Of its children's messages, relative to that.
+    lateness_power: float = 4.0
+    link_lateness: float = 2.0  # Times the link's cost.
+    depth_lateness: float = 0.0  # Added for a link whose parent is no root.
+
+    # A revision changes a parent or a frequency only for this gain for each handheld that it affects.
+    parent_change_cost: float = 0.02
+    parent_change_lateness: float = 0.15  # For the noise of the measured traffic.
     frequency_change_cost: float = 0.05
 
     # A tree's period is the shortest that keeps its relays within `period_utilization`. The lower limit
@@ -57,6 +69,11 @@ class PlannerSettings:
     def compute_price(self, utilization: float) -> float:
         """Return the cost of one further second of work for a relay at `utilization`."""
         return self.price_gain * math.pow(min(utilization, _PRICED_UTILIZATION_MAX), self.price_power)
+
+    def compute_lateness(self, utilization: float) -> float:
+        """It continues linearly above a `utilization` of 1."""
+        excess = self.lateness_power * max(utilization - 1, 0)
+        return self.saturation_lateness * (math.pow(min(utilization, 1), self.lateness_power) + excess)
 
     def compute_link_cost(self, level_db: float) -> float:
         weak_cost = self.weak_link_cost * math.exp(-level_db / self.weak_link_scale_db)

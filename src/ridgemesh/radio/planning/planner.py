@@ -24,12 +24,14 @@ class Arrangement(NamedTuple):
 
     parents: Mapping[int, int]
     frequencies: Mapping[int, int]
+    corrections: Mapping[int, float] = {}
 
 
 class CellPlan(NamedTuple):
     shares: dict[int, RelayPlan]  # By short address. A relay with no surveyed path to a root has none.
     cells: dict[int, int]  # The relay that each handheld is expected to select.
     interference: float  # The expected losses to other cells on the same frequency, for each handheld.
+    corrections: dict[int, float]  # The measured excess over each relay's modeled utilization.
 
     @property
     def arrangement(self) -> Arrangement:
@@ -59,9 +61,11 @@ def compute_plan(
     """With `previous`, change a parent or a frequency only for a gain that outweighs the disruption."""
     check_frequency_count(frequency_count)
     is_dense = density.is_dense(survey.relay_levels_db)
+    if is_dense:  # An aligned cell counts its wait for the grid as work.
+        survey = survey._replace(utilizations={})
     forest = Forest(survey, load_per_hour, density.create_dense_settings(settings) if is_dense else settings)
     if previous:
-        forest.restore_parents(previous.parents)
+        forest.restore_parents(previous.parents, previous.corrections)
     yield from forest.optimize(random)
     leaves = density.list_leaves(forest) if is_dense else set()
     conflicts = yield from compute_conflicts(
@@ -78,7 +82,8 @@ def compute_plan(
     for relay in density.select_aligned_relays(leaves, frequencies):
         shares[relay] = shares[relay]._replace(is_aligned=True)
     cells = {handheld: cell.address for handheld, cell in forest.cells.items()}
-    return CellPlan(shares, cells, sum_conflicts(conflicts, frequencies) / max(len(cells), 1))
+    corrections = {address: relay.correction for address, relay in forest.relays.items()}
+    return CellPlan(shares, cells, sum_conflicts(conflicts, frequencies) / max(len(cells), 1), corrections)
 
 
 def create_plan(*arguments: Any, **options: Any) -> CellPlan:

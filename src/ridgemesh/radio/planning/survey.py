@@ -10,14 +10,6 @@ _CELL_LEVEL_DB, _CELL_LEVEL_MIN_DB = 18.0, 8.0
 _MAST_GAIN_DB, _SPREAD_DB = 9.0, 6.0
 
 
-class CellMeasurements(NamedTuple):
-    """What running cells have shown. Their handhelds have already moved to the cells that they prefer."""
-
-    load_per_hour: float
-    cells: Mapping[int, int]  # The relay of each handheld.
-    utilizations: Mapping[int, float]  # By relay.
-
-
 class Survey(NamedTuple):
     """Keys are short addresses, and levels are margins in dB. "Relay" includes gateways."""
 
@@ -25,7 +17,8 @@ class Survey(NamedTuple):
     relay_levels_db: Levels  # By the receiving relay, then by the sending relay. Every relay is a key.
     handheld_levels_db: Levels  # By handheld, then by relay. Each level is taken for both directions.
     failed_links: frozenset[frozenset[int]] = frozenset()  # They count as the weakest possible.
-    measurements: CellMeasurements | None = None
+    utilizations: Mapping[int, float] = {}  # As running cells have measured them.
+    cells: Mapping[int, int] = {}  # The relay of each handheld whose levels are only estimates.
 
     def list_links(self, relay: int) -> dict[int, float]:
         """Return the level of the worse direction to each relay with which `relay` has a two-way link."""
@@ -47,6 +40,7 @@ def number_handhelds(handheld_counts: Mapping[int, int]) -> dict[int, int]:
 def estimate_handheld_levels(relay_levels_db: Levels, handheld_counts: Mapping[int, int]) -> Levels:
     """Draw levels for `handheld_counts[relay]` handhelds in each cell. Their keys are negative.
 
+    They serve only to estimate interference, since they do not predict a choice of cell.
     A handheld hears the neighbors of its relay as that relay does, less a mast's gain, and with a spread.
     """
     handhelds = []

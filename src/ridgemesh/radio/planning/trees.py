@@ -9,7 +9,7 @@ from random import Random
 from ridgemesh.radio.access.cells.plan import CHILD_COUNT_MAX
 from ridgemesh.radio.planning.annealing import Steps, is_accepted, list_temperatures
 from ridgemesh.radio.planning.costs import PlannerSettings, estimate_attempt_count
-from ridgemesh.radio.planning.survey import CellMeasurements, Survey
+from ridgemesh.radio.planning.survey import Survey
 
 IDLE_HANDHELD_COUNT = 3  # Added to each cell's weight, because handhelds may enter an empty one.
 
@@ -17,10 +17,17 @@ _ROUND_COUNT = 9
 _RESTORE_PASS_COUNT = 3  # A move can be impossible until another has been made.
 _STEPS_PER_RELAY = 40  # In each round.
 _MOVES_PER_YIELD = 500
-_INITIAL_TEMPERATURE, _REVISION_TEMPERATURE = 10.0, 0.5
+_INITIAL_TEMPERATURE, _REVISION_TEMPERATURE = 5.0, 2.0
 _SELECTION_HYSTERESIS = 0.1
 # Of the difference between a relay's measured and predicted utilization. Reports are up to 10 minutes old.
-_CORRECTION_GAIN, _CORRECTION_MAX = 0.7, 0.15
+_CORRECTION_GAIN, _CORRECTION_MAX = 0.8, 0.35
+_LATE_SHARE_SCALE, _EXPONENT_MAX = 0.25, 30.0
+
+
+def _compute_late_cost(lateness: float) -> float:
+    """Return the late share `exp(lateness)` while that is small. A large one grows only linearly."""
+    exponent = min(lateness, _EXPONENT_MAX)
+    return _LATE_SHARE_SCALE * (math.log1p(math.exp(exponent) / _LATE_SHARE_SCALE) + lateness - exponent)
 
 
 @dataclass(slots=True, eq=False)
@@ -61,11 +68,11 @@ class PlannedRelay:
 class Forest:
     """The trees of least path cost, until `optimize` balances them. It omits relays with no path to a root.
 
-    Its cost is the sum of each handheld's path cost and the integral of each relay's price.
+    A tree's cost is the number of handhelds whose messages are expected to be late.
     """
 
     def __init__(self, survey: Survey, load_per_hour: float, settings: PlannerSettings) -> None:
-        self.settings, self._load_per_hour, self._measurements = settings, load_per_hour, survey.measurements
+        self.settings, self._utilizations = settings, survey.utilizations
         self.relays: dict[int, PlannedRelay] = {}
         self._add_shortest_paths(survey)
         self.roots = [relay for relay in self.relays.values() if not relay.parent]
@@ -76,11 +83,12 @@ class Forest:
                 costs := {
                     self.relays[relay]: settings.compute_access_cost(level_db)
                     for relay, level_db in sorted(levels_db.items())
-                    if relay in self.relays
+                    if relay in self.relays and relay == survey.cells.get(handheld, relay)
                 }
             )
         }
         self.handheld_rate_per_s = max(load_per_hour, 1) / 3600 / max(len(self._access_costs), 1)
+        self.cost = 0.0
         self._tree_costs: dict[PlannedRelay, float] = {}
         self.cells: dict[int, PlannedRelay] = {}  # By handheld.
         self._update_trees()
@@ -105,41 +113,50 @@ class Forest:
             for peer, (cost, _) in links.items():
                 heapq.heappush(heap, (distance + cost, peer, address))
 
-    @property
-    def cost(self) -> float:
-        return sum(self._tree_costs.values())
-
     def _update_trees(self) -> None:
         for root in self.roots:
             self.update_tree(root)
 
     def update_tree(self, root: PlannedRelay) -> None:
-        self._tree_costs[root] = self._update_subtree(root, 0.0)
+        self._update_loads(root)
+        cost = self._compute_subtree_cost(root, math.log(self.settings.late_share_min), 0.0)
+        self.cost += cost - self._tree_costs.get(root, 0)
+        self._tree_costs[root] = cost
 
-    def _update_subtree(self, relay: PlannedRelay, link_cost_sum: float) -> float:
-        """Return the subtree's cost. `link_cost_sum` is unweighted, from `relay` to the root."""
+    def _update_loads(self, relay: PlannedRelay) -> None:
         settings, rate_per_s = self.settings, self.handheld_rate_per_s
         relay.subtree_handheld_count = relay.handheld_count
-        relay.work_share = relay.handheld_count * rate_per_s * settings.cell_message_s + relay.correction
+        relay.work_share = relay.handheld_count * rate_per_s * settings.cell_message_s
+        relay.work_share += settings.idle_work_share + relay.correction
         relay.overhead_s = settings.cell_frame_s
-        cost = relay.path_cost * (relay.handheld_count + IDLE_HANDHELD_COUNT)
+        for child in relay.children:
+            self._update_loads(child)
+        if parent := relay.parent:
+            attempt_count = relay.links[parent.address][1]
+            link_share = relay.subtree_handheld_count * rate_per_s * attempt_count * settings.link_message_s
+            relay.work_share += link_share
+            relay.overhead_s += settings.exchange_s * attempt_count**settings.visit_attempt_power
+            parent.subtree_handheld_count += relay.subtree_handheld_count
+            parent.work_share += link_share * settings.parent_link_share
+            parent.overhead_s += settings.exchange_s * settings.exchanges_per_visit * attempt_count
+        relay.utilization = relay.work_share + relay.overhead_s / settings.period_max_s
+
+    def _compute_subtree_cost(self, relay: PlannedRelay, path_lateness: float, link_cost_sum: float) -> float:
+        """`path_lateness` and `link_cost_sum` are those of the path above `relay`."""
+        settings, lateness = self.settings, self.settings.compute_lateness(relay.utilization)
+        cost = (relay.handheld_count + IDLE_HANDHELD_COUNT) * _compute_late_cost(path_lateness + lateness)
+        path_lateness += settings.transit_lateness * lateness
         for child in relay.children:
             link_cost = child.links[relay.address][0]
             child.path_cost = link_cost + relay.path_cost + settings.depth_gain * link_cost_sum
-            cost += self._update_subtree(child, link_cost_sum + link_cost)
-            relay.subtree_handheld_count += child.subtree_handheld_count
-        if parent := relay.parent:
-            attempt_count = relay.links[parent.address][1]
-            link_share = relay.subtree_handheld_count * rate_per_s * settings.link_message_s * attempt_count
-            overhead_s = settings.exchange_s * settings.exchanges_per_visit * attempt_count
-            cost += settings.parent_change_cost * (relay.previous_parent not in (0, parent.address))
-            for end in relay, parent:
-                end.work_share += link_share
-                end.overhead_s += overhead_s
-        utilization = relay.utilization = relay.work_share + relay.overhead_s / settings.period_max_s
-        return (
-            cost + settings.compute_price(utilization) * utilization / (settings.price_power + 1) / rate_per_s
-        )
+            link_lateness = settings.link_lateness * link_cost + settings.depth_lateness * bool(relay.parent)
+            if child.previous_parent not in (0, relay.address):
+                link_lateness += settings.parent_change_lateness
+                cost += settings.parent_change_cost * (child.subtree_handheld_count + IDLE_HANDHELD_COUNT)
+            cost += self._compute_subtree_cost(
+                child, path_lateness + link_lateness, link_cost_sum + link_cost
+            )
+        return cost
 
     def compute_cell_price(self, cell: PlannedRelay) -> float:
         """Return the marginal cost of a handheld in `cell`, which its relay will advertise."""
@@ -153,8 +170,12 @@ class Forest:
             relay = parent
         return price
 
-    def restore_parents(self, parents: Mapping[int, int]) -> None:
-        """Start from those of `parents` that are still possible, and charge for leaving them."""
+    def restore_parents(self, parents: Mapping[int, int], corrections: Mapping[int, float]) -> None:
+        """Start from those of `parents` that are still possible, and charge for leaving them.
+
+        A saturated cell delivers less than its demand, so the measured utilizations correct the model.
+        A relay without a current one keeps its item of `corrections`, or its branch would return to it.
+        """
         for _ in range(_RESTORE_PASS_COUNT):
             for address, relay in self.relays.items():
                 if (
@@ -165,33 +186,12 @@ class Forest:
                     self.move_relay(relay, self.relays[parent])
             self._update_trees()
             self.select_cells()
-        if self._measurements:
-            self._apply_measurements(self._measurements, parents)
-
-    def _apply_measurements(self, measurements: CellMeasurements, parents: Mapping[int, int]) -> None:
-        """Correct the model, so that it predicts the present cells and utilizations for `parents`."""
-        for handheld, cell in self.cells.items():
-            self.cells[handheld] = self.relays.get(measurements.cells[handheld], cell)
-            cell.handheld_count -= 1
-            self.cells[handheld].handheld_count += 1
+        for address, relay in self.relays.items():
+            relay.correction = corrections.get(address, 0)
+            if address in self._utilizations:
+                error = self._utilizations[address] - relay.utilization
+                relay.correction = min(max(_CORRECTION_GAIN * error, 0), _CORRECTION_MAX)
         self._update_trees()
-        unplanned_share = 1 - measurements.load_per_hour / max(self._load_per_hour, 1)
-        for root in self.roots:
-            tree = list(root.iterate_subtree())
-            if all(parents.get(r.address) == (r.parent.address if r.parent else 0) for r in tree):
-                for relay in (relay for relay in tree if relay.address in measurements.utilizations):
-                    error = measurements.utilizations[relay.address] - relay.utilization
-                    error += relay.work_share * unplanned_share
-                    relay.correction = min(max(_CORRECTION_GAIN * error, 0), _CORRECTION_MAX)
-        self._update_trees()
-        for handheld, cell in self.cells.items():  # It has not moved, so it does not hear a cheaper cell.
-            costs = self._access_costs[handheld]
-            cost = self.compute_cell_price(cell) + costs[cell]
-            self._access_costs[handheld] = {
-                other: costs[other]
-                for other in costs
-                if self.compute_cell_price(other) + costs[other] >= cost
-            }
 
     def optimize(self, random: Random) -> Steps[None]:
         """Alternate simulated annealing of the parents with the handhelds' selection of cells."""
@@ -203,6 +203,7 @@ class Forest:
             for peer in relay.links
             if peer in self.relays
         ]
+        initial_cost, initial_parents = self.cost, {relay: relay.parent for relay in self.relays.values()}
         step_count = _STEPS_PER_RELAY * (len(self.relays) - len(self.roots))
         for temperature in list_temperatures(
             _REVISION_TEMPERATURE if is_revision else _INITIAL_TEMPERATURE, _ROUND_COUNT
@@ -217,6 +218,14 @@ class Forest:
                 ):
                     self.move_relay(relay, previous_parent)
             self.select_cells()
+        if self.cost > initial_cost:
+            self._set_parents(initial_parents)
+
+    def _set_parents(self, parents: Mapping[PlannedRelay, PlannedRelay | None]) -> None:
+        for relay, parent in parents.items():
+            if parent:
+                relay.set_parent(parent)
+        self._update_trees()
 
     def move_relay(self, relay: PlannedRelay, parent: PlannedRelay) -> bool:
         """Return False if `parent` is unchanged, has no room, or is below `relay`."""
@@ -232,6 +241,8 @@ class Forest:
     def select_cells(self) -> None:
         """Move each handheld in turn to its cheapest cell."""
         for handheld, access_costs in self._access_costs.items():
+            if len(access_costs) == 1:
+                continue
             current = best = self.cells[handheld]
             best_cost = math.inf
             for cell, access_cost in access_costs.items():

@@ -37,6 +37,7 @@ class Feasibility:
         self._awaited_neighbor = self._request_count = 0
         self._has_sent_code = False  # In the last frame.
         self.is_urgent = False
+        self.is_move_planned = False  # The number is then held, so that the next parent is feasible at once.
 
     def is_feasible(self, neighbor: Neighbor) -> bool:
         loss_number = self._loss_number if neighbor.has_uplink else -1
@@ -80,7 +81,8 @@ class Feasibility:
     def _is_number_held(self) -> bool:
         """A neighbor's request ends the hold, except during the first requests of an urgent wait."""
         has_priority = self.is_urgent and self._request_count < REQUEST_COUNT
-        return self._awaited_neighbor != 0 and (has_priority or not self.is_requested)
+        is_waiting = self._awaited_neighbor != 0 or self.is_move_planned
+        return is_waiting and (has_priority or not self.is_requested)
 
     def take_code(self, now_s: float) -> int | None:
         """Return the number for an advertisement, or None. At least every other one keeps its cost."""

@@ -102,6 +102,10 @@ class RelayRouter(Router):
         super().set_preferred_parent(address, now_s)
         self._update_parent(now_s)
 
+    def set_move_planned(self, is_planned: bool) -> None:
+        """State whether `set_preferred_parent` will soon name a relay that is not yet in range."""
+        self._selector.feasibility.is_move_planned = is_planned
+
     def create_advertisement(self, congestion_level: float, now_s: float) -> Advertisement:
         parent = self.neighbors.get_neighbor(self.parent)
         root_cost = self._root_cost + _DEGRADED_ROOT_COST * self.is_uplink_degraded

@@ -85,7 +85,11 @@ class HandheldCellAccess(SwitchingAccess):
             or self._parts.router.parent in announcements
             or len(announcements) > 1
         ):
-            self._attach(self._table.select_cell(0, 0, now_s), now_s)
+            # Another relay would need an update, which the next message provides at no cost.
+            relay = self._table.select_cell(
+                self._parts.router.parent, _IDLE_HYSTERESIS, now_s, _IDLE_PRICE_WEIGHT
+            )
+            self._attach(relay, now_s)
 
     def _attach(self, relay: int, now_s: float) -> None:
         cell = self._table.cells[relay]

@@ -18,6 +18,9 @@ class TunedModem:
         self.frequency = 0
         self.free_s = -math.inf  # From then on, a frame starts at once. READY brings it forward.
         self.is_transmitting = False
+        self.skips_access_delay = (
+            False  # For the frames of contention, so that their duration can be measured.
+        )
         self.airtime_s = 0.0  # Of the frames that contention has not counted.
         self._retune_s = 0.0  # Follows the frame that is in the modem.
         self._contention_settings = self._settings = 0, 0.0, False
@@ -34,7 +37,8 @@ class TunedModem:
         self._contention_settings = persistence, slot_s, full_duplex
 
     def transmit_frame(self, frame: bytes) -> None:
-        self._apply_settings(self._contention_settings)
+        settings = self._contention_settings
+        self._apply_settings((_PERSISTENCE_MAX, settings[1], True) if self.skips_access_delay else settings)
         self._port.transmit_frame(frame)
 
     def tune_frequency(self, frequency: int) -> None:

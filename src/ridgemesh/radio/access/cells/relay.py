@@ -44,6 +44,7 @@ _UNPLANNED_PERIOD_S = 15.0  # Until the first poll states the period.
 _UNPLANNED_PATH_COST = 1.0
 # A modem is too slow for slots if none of its first frames has ended within this time of the expected end.
 _TIMED_FRAME_COUNT, _FRAME_DELAY_MAX_S = 48, 0.05
+_PROBE_FRAME_INTERVAL = 8  # These frames skip carrier sense, which can delay all others on a busy channel.
 
 
 class RelayCellAccess(SwitchingAccess):
@@ -52,7 +53,7 @@ class RelayCellAccess(SwitchingAccess):
     def __init__(self, parts: RadioParts, congestion: CellCongestionControl, now_s: float) -> None:
         super().__init__(parts, congestion, now_s)
         self._station = Station(parts, self._modem)
-        self._schedule = RelaySchedule(self._station)
+        self._schedule = RelaySchedule(self._station, now_s)
         self._plan_buffer = parts.context.arena.allocate_buffer("cell_plan", PLAN_BYTES_MAX)
         self._plan_bytes = self._failed_parent = 0
         self._is_plan_due = False  # Whether the plan's `effective_s` has passed.
@@ -88,6 +89,8 @@ class RelayCellAccess(SwitchingAccess):
         return self._untimely_frame_count >= _TIMED_FRAME_COUNT
 
     def send_due_frame(self, now_s: float) -> bytes | None:
+        count = self._untimely_frame_count
+        self._modem.skips_access_delay = 0 < count < _TIMED_FRAME_COUNT and count % _PROBE_FRAME_INTERVAL == 0
         data = super().send_due_frame(now_s)
         if data and self._untimely_frame_count >= 0:
             self._frame_end_s = now_s + self._parts.context.parameters.get_airtime_s(len(data))
@@ -114,6 +117,7 @@ class RelayCellAccess(SwitchingAccess):
             return
         self._store_plan(plan)
         self._is_plan_due = plan.is_standby and not self.is_in_cell
+        self._station.router.set_move_planned(self._is_move(plan))
         is_retuning = self.is_in_cell and plan.frequency != self._schedule.frequency
         self._earliest_change_s = now_s + _RETUNE_NOTICE_S if is_retuning else -math.inf
         if not self._is_plan_due:
@@ -121,6 +125,11 @@ class RelayCellAccess(SwitchingAccess):
             self._change_due_s = now_s + self._parts.context.draw_delay_s(0, _PLAN_CHECK_INTERVAL_S)
         elif self._restart_s == math.inf:
             self._change_due_s = math.inf
+
+    def _is_move(self, plan: RelayPlan) -> bool:
+        """Return whether `plan` replaces a working parent."""
+        router = self._station.router
+        return self.is_in_cell and router.has_uplink and 0 != router.parent != plan.parent != 0
 
     def _store_plan(self, plan: RelayPlan) -> None:
         data = encode_relay_plan(plan)
@@ -189,19 +198,26 @@ class RelayCellAccess(SwitchingAccess):
             plan = plan._replace(parent=0, appointment=None, path_cost=0)
         if self._mode is not AccessMode.CELL:
             self._station.load.apply_plan(plan, self._schedule.cell_overhead_s, now_s)
+        if self._mode is not AccessMode.CELL or plan.frequency != self._schedule.frequency:
+            self._schedule.discovery.start_announcements(now_s)
+        if plan.is_standby and not self.is_in_cell:
+            self._schedule.discovery.start_survey(self._mode is AccessMode.CONTENTION, now_s)
         if (held := self.plan) and held.is_standby:
             self._store_plan(held._replace(is_standby=False))
         if self._restart_s < math.inf:  # It has found its parent's cell first.
             self._restart_s = self._change_due_s = math.inf
         self._station.load.set_path(plan)
+        is_move = self._is_move(plan)
         self._enter_cell()
         self._uplink_timeout_s = now_s + (_ROUTE_TIMEOUT_S if plan.parent else _UPLINK_TIMEOUT_S)
-        self._set_parent(plan.parent, now_s)
+        if not is_move:  # Otherwise the first poll changes the route, so the branch never lacks an uplink.
+            self._set_parent(plan.parent, now_s)
         self._schedule.apply_plan(plan, origin_s, now_s)
 
     def _set_parent(self, parent: int, now_s: float) -> None:
         """No neighbor has the relay's own address, so with that, routing chooses no parent."""
         self._parts.router.set_preferred_parent(parent or self._parts.context.own_address, now_s)
+        self._station.router.set_move_planned(False)
         self._parts.link.update_timers(now_s)
 
     def _get_search_interval_limit_s(self, now_s: float) -> float:
@@ -286,6 +302,7 @@ class RelayCellAccess(SwitchingAccess):
         self._schedule.visitor.join_parent(parent, header.frequency, now_s)
 
     def _enter_contention(self, now_s: float) -> None:
+        self._station.router.set_move_planned(False)
         if self._schedule.has_started:
             self._station.router.beacons.restart_beacons(now_s)
         super()._enter_contention(now_s)
@@ -326,9 +343,12 @@ class RelayCellAccess(SwitchingAccess):
         if frame.advertisement and frame.advertisement.has_uplink:
             self._uplink_heard_s = now_s
         if self._mode is AccessMode.CELL:
-            if frame.sender == self._schedule.visitor.parent:
-                self._schedule.visitor.record_parent_frame(margin_db)
+            visitor = self._schedule.visitor
+            if frame.sender == visitor.parent:
+                visitor.record_parent_frame(margin_db)
             self._schedule.receive_frame(frame, len(data), margin_db, now_s)
+            if visitor.has_been_polled and 0 != visitor.parent != self._station.router.preferred_parent:
+                self._set_parent(visitor.parent, now_s)
         elif isinstance(header, CellAnnouncement) and not header.is_withdrawal:
             self._follow_announcement(frame.sender, header, now_s)
 

@@ -4,6 +4,7 @@ import math
 
 from ridgemesh.radio.access.cells.alignment import find_step
 from ridgemesh.radio.access.cells.children import ChildTable
+from ridgemesh.radio.access.cells.discovery import Discovery
 from ridgemesh.radio.access.cells.early_copies import list_due_emergencies, send_early_copy
 from ridgemesh.radio.access.cells.packets import fill_frame
 from ridgemesh.radio.access.cells.periods import Span, approach_period_s
@@ -38,8 +39,8 @@ _GUEST_TIMEOUT_S = 20.0
 
 
 class RelaySchedule:
-    def __init__(self, station: Station) -> None:
-        self._station = station
+    def __init__(self, station: Station, now_s: float) -> None:
+        self._station, self.discovery = station, Discovery(station, now_s)
         self._children = ChildTable(station)
         self._poller, self._cell = Poller(station, self._children), CellServer(station)
         self.visitor = Visitor(station)
@@ -101,6 +102,9 @@ class RelaySchedule:
         self._emergency_due_s = math.inf
         if (data := self._send_early_copy(now_s)) or now_s < self._idle_end_s:
             return data
+        if self._station.modem.frequency != self.frequency:  # A scan has ended.
+            self._station.modem.change_frequency(self.frequency, now_s)
+            return None
         return self._start_activity(now_s)
 
     def _compute_needed_period_s(self) -> float:
@@ -157,6 +161,12 @@ class RelaySchedule:
                 self._idle_end_s = limit_s
                 station.load.record_work(limit_s - now_s, now_s)
                 return None
+        if data := self.discovery.send_announcement(self.frequency, limit_s, now_s):
+            return data
+        is_idle = not (cell_entries or cell.measure_wait_s([], now_s))
+        if scan_end_s := self.discovery.start_scan(self.frequency, is_idle, limit_s, now_s):
+            self._idle_end_s = scan_end_s
+            return None
         if limit_s >= now_s + _FORCED_WINDOW_S:
             self._long_window_s = now_s
         if limit_s - now_s >= self.cell_overhead_s + WINDOW_MIN_S:

@@ -141,7 +141,7 @@ class SwitchingAccess(ABC):
     def _handle_search_timer(self, now_s: float) -> None:
         if self._mode is not AccessMode.CONTENTION:
             self._continue_search(now_s)
-        elif now_s < self._join_end_s and len(self._parts.router.neighbors):
+        elif self._awaits_route(now_s):
             self._schedule_search(now_s)
         elif (limit_s := self._get_search_interval_limit_s(now_s)) < math.inf and (
             now_s >= self._search_end_s + min(self._search_interval_s, limit_s)
@@ -149,6 +149,14 @@ class SwitchingAccess(ABC):
             self._start_search(now_s)
         else:
             self._schedule_search(now_s)
+
+    def _awaits_route(self, now_s: float) -> bool:
+        """Neighbors without an uplink expect one if they have just booted. Older ones have lost a cell."""
+        neighbors = self._parts.router.neighbors
+        if now_s >= self._join_end_s or not len(neighbors):
+            return False
+        is_district_new = self._parts.context.clock.get_mesh_time_s(now_s) < 2 * _JOIN_S
+        return is_district_new or any(neighbor.has_uplink for neighbor in neighbors)
 
     def receive_bytes(self, data: bytes, margin_db: float | None, now_s: float) -> Frame | None:
         is_update = bool(data) and is_update_frame(data)

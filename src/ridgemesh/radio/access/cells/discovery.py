@@ -1,0 +1,64 @@
+"""A relay's work on other frequencies after its cell has opened, between two windows.
+
+It tells the nodes that missed the start where its cell is, and listens for the neighbors that a short time
+in contention has not shown.
+"""
+
+import math
+
+from ridgemesh.radio.access.cells.station import Station
+from ridgemesh.radio.wire.cell_headers import CellAnnouncement
+
+_FIRST_INTERVAL_S, _INTERVAL_GROWTH, _INTERVAL_MAX_S = 8.0, 1.7, 200.0  # Between announcements.
+_ANNOUNCEMENT_S = 1.5  # With the wait for a clear channel.
+COMPLETE_SURVEY_S = 360.0  # A relay whose cell opens this long after its boot has heard its neighbors.
+_SCAN_PASS_COUNT, _IDLE_PASS_COUNT = 5, 3  # The last passes wait until the cell has no backlog.
+_SCAN_INTERVAL_S = 12.0
+_SCAN_MIN_S, _SCAN_MAX_S = 2.0, 4.0
+
+
+class Discovery:
+    def __init__(self, station: Station, now_s: float) -> None:
+        self._station = station
+        self._survey_end_s = now_s + COMPLETE_SURVEY_S
+        self._announcement_s = self._interval_s = self._scan_s = math.inf
+        self._scan_count = 0  # Of those that remain.
+
+    def start_announcements(self, now_s: float) -> None:
+        """Call this when the cell opens, or changes its frequency."""
+        self._interval_s = _FIRST_INTERVAL_S
+        self._announcement_s = now_s + self._station.context.draw_delay_s(0, _FIRST_INTERVAL_S)
+
+    def start_survey(self, is_district_new: bool, now_s: float) -> None:
+        """Call this when the cell opens. Unless `is_district_new`, the planner probably knows the links."""
+        if now_s < self._survey_end_s:
+            pass_count = _SCAN_PASS_COUNT if is_district_new else _IDLE_PASS_COUNT
+            self._scan_count = pass_count * self._station.context.parameters.frequency_count
+            self._scan_s = now_s + _SCAN_INTERVAL_S
+
+    def send_announcement(self, frequency: int, limit_s: float, now_s: float) -> bytes | None:
+        """Announce the home `frequency` on frequency 0, if that is due and ends before `limit_s`."""
+        if not frequency or now_s < self._announcement_s or limit_s - now_s < _ANNOUNCEMENT_S:
+            return None
+        station, self._interval_s = self._station, _INTERVAL_GROWTH * self._interval_s
+        delay_s = station.context.draw_delay_s(self._interval_s / 2, self._interval_s)
+        self._announcement_s = now_s + delay_s if self._interval_s < _INTERVAL_MAX_S else math.inf
+        header = CellAnnouncement(station.load.compute_cell_price(now_s), frequency, 0, False)
+        data = station.seal_frame(header, (), None, now_s)
+        station.modem.change_frequency(0, now_s)
+        station.modem.send_frame(data, now_s, senses_carrier=True)
+        station.modem.change_frequency(frequency, now_s)
+        return data
+
+    def start_scan(self, frequency: int, is_idle: bool, limit_s: float, now_s: float) -> float | None:
+        """Leave the home `frequency` if a scan is due, and return when the caller must return to it."""
+        station = self._station
+        duration_s = min(limit_s - now_s - station.timing.retune_s, _SCAN_MAX_S)
+        frequency_count = station.context.parameters.frequency_count
+        is_allowed = self._scan_count > (0 if is_idle else _IDLE_PASS_COUNT * frequency_count)
+        if not is_allowed or now_s < self._scan_s or duration_s < _SCAN_MIN_S:
+            return None
+        self._scan_count, self._scan_s = self._scan_count - 1, now_s + _SCAN_INTERVAL_S
+        offset = 1 + self._scan_count % (frequency_count - 1)
+        station.modem.change_frequency((frequency + offset) % frequency_count, now_s)
+        return now_s + duration_s
