@@ -4,7 +4,7 @@ from random import Random
 from unittest.mock import patch
 
 import pytest
-from support.gateway_rig import COORDINATOR, create_attached_rig
+from support.gateway_rig import COORDINATOR, Gateway, create_attached_rig
 from support.mentions import send_data
 from support.radio_mesh import create_settled_mesh
 
@@ -188,3 +188,22 @@ def test_message_behind_packets_without_a_route_stays_with_its_sender():
     gateway.is_queue_stalled = False
     rig.advance_time(10)
     assert len(gateway.list_messages()) == 3
+
+
+@pytest.mark.parametrize("is_in_cell", [False, True])
+def test_coordinators_do_not_keep_a_contending_gateway_too_full_for_upward_messages(is_in_cell, monkeypatch):
+    rig, gateway, handheld = create_attached_rig(gateway_count=1, coordinator_count=10)
+    gateway.is_queue_stalled, gateway.is_in_cell = True, is_in_cell
+    queue, backlogs_bytes, transmitted_payloads = gateway.radio_packets, [], []
+    monkeypatch.setattr(Gateway, "queued_bytes", property(lambda _: 80 * len(queue)))
+    monkeypatch.setattr(Gateway, "list_mergeable_packets", lambda _: queue)
+    queue.clear()
+    for index in range(150):
+        rig.coordinators[index % 10].send_message(handheld, index.to_bytes(40))
+    while len(transmitted_payloads) < 150:
+        rig.advance_time(3)
+        backlogs_bytes.append(gateway.queued_bytes)
+        transmitted_payloads += [queue.pop(0).payload] if queue else []
+        assert len(backlogs_bytes) < 160
+    assert len(set(transmitted_payloads)) == 150
+    assert (max(backlogs_bytes[40:]) < 1000) != is_in_cell

@@ -131,6 +131,7 @@ class Gateway(HubClient):
     """A `NodePort` and a `RadioPort`. `rig.serving_gateways` says which handhelds are in range."""
 
     updates = None
+    is_in_cell = False
     queued_bytes = queued_outsider_bytes = 0
     queue_capacity_bytes = 15_000
     is_new_root = False

@@ -23,6 +23,10 @@ class RadioPort(Protocol):
         """Whether all relays of the district share one channel."""
 
     @property
+    def is_in_cell(self) -> bool:
+        """Whether the radio follows a schedule, instead of contending for the channel."""
+
+    @property
     def busy_share(self) -> float:
         """The share of time in which the gateway's channel has lately been in use."""
 

@@ -8,6 +8,7 @@ from ridgemesh.core.radio_packet import (
     Packet,
 )
 from ridgemesh.crypto.roster import Role
+from ridgemesh.radio.access.cells.relay import RelayCellAccess
 from ridgemesh.radio.link.builder import has_starved_reply
 from ridgemesh.radio.link.queue import EntryState
 from ridgemesh.radio.relay_network import RelayNetwork
@@ -67,6 +68,10 @@ class GatewayNetwork(RelayNetwork):
     @property
     def is_dense(self) -> bool:
         return self._router.neighbors.is_dense
+
+    @property
+    def is_in_cell(self) -> bool:
+        return isinstance(self._access, RelayCellAccess) and self._access.is_in_cell
 
     @property
     def queued_outsider_bytes(self) -> int:

@@ -24,6 +24,12 @@ _MESSAGE_KINDS = (PacketKind.MESSAGE, PacketKind.FRAGMENT)
 _LONG_MESSAGE_BYTES_MIN = 128
 # Neither long texts nor one busy sender can fill the queue ahead of others' messages.
 _CLASS_BACKLOG_BYTES = 400
+# In contention, the radio takes no routine message from this backlog on. If coordinators keep it there for
+# the timeout, all of them share one class until none has been deferred for as long. A cell's limit is above
+# theirs. journal/two-way-progress.md has the measurements.
+_FULL_BACKLOG_BYTES = 1000
+_FULL_TIMEOUT_S = 60.0
+_SHARED_CLASS_BACKLOG_BYTES = 250  # With the frames' overhead, and with the messages that await a retry.
 _PROOF_BACKLOG_BYTES = 1900  # Proofs wait later than messages, because a late one causes a retry.
 _DRAIN_TIME_MAX_S = 160  # Under a low duty cycle or bit rate, this is reached before the limits in bytes.
 _MEMBER_DRAIN_TIME_MAX_S = _DRAIN_TIME_MAX_S / 2  # The rest is for outsiders, which cannot wait.
@@ -43,6 +49,8 @@ class RadioBacklog:
         self._refusals = arena.allocate_buffer("refusals", self.STATE_BYTES)
         self._refusal_count = 0
         self._lookup_allowed_s = -math.inf
+        # The first and the latest of the consecutive messages of coordinators that have met a full queue.
+        self._full_start_s = self._full_end_s = -math.inf
 
     def must_defer(self, packet: Packet, is_from_coordinator: bool) -> bool:
         """Return whether the sender should keep `packet` although the queue could hold it."""
@@ -71,6 +79,30 @@ class RadioBacklog:
             if other.kind in _MESSAGE_KINDS and _classify_message(other) == _classify_message(packet)
         )
         return waiting_bytes >= _CLASS_BACKLOG_BYTES
+
+    def must_yield(self, packet: Packet, now_s: float) -> bool:
+        """Record a coordinator's `packet`, and return whether it must leave room for upward messages."""
+        radio = self._attachments.radio
+        if packet.is_emergency or packet.kind is not PacketKind.MESSAGE or radio.is_in_cell:
+            return False
+        member_bytes = radio.queued_bytes - radio.queued_outsider_bytes
+        is_recent = now_s <= self._full_end_s + _FULL_TIMEOUT_S
+        if not is_recent or self._full_end_s < self._full_start_s + _FULL_TIMEOUT_S:
+            if not is_recent or member_bytes < _FULL_BACKLOG_BYTES:
+                self._full_start_s = now_s
+            self._full_end_s = now_s
+            return False
+        class_bytes = sum(
+            _FRAME_OVERHEAD_BYTES + len(other.payload)
+            for other in radio.list_mergeable_packets()
+            if other.kind in _MESSAGE_KINDS
+            and not is_outsider_content(other)
+            and _is_long(other) == _is_long(packet)
+        )
+        is_deferred = class_bytes > _SHARED_CLASS_BACKLOG_BYTES and self._has_long_member_backlog()
+        if is_deferred:
+            self._full_end_s = now_s
+        return is_deferred
 
     def _has_long_member_backlog(self) -> bool:
         radio = self._attachments.radio
@@ -128,6 +160,10 @@ class RadioBacklog:
         }
 
 
+def _is_long(packet: Packet) -> bool:
+    return len(packet.payload) >= _LONG_MESSAGE_BYTES_MIN
+
+
 def _classify_message(packet: Packet) -> int | None:
     """Return the source of a short message. All long messages and fragments form one class."""
-    return packet.source if len(packet.payload) < _LONG_MESSAGE_BYTES_MIN else None
+    return None if _is_long(packet) else packet.source

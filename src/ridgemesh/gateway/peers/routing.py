@@ -199,7 +199,10 @@ class DeliveryRouter:
             packet = packet._replace(source=UPLINK_ADDRESS)  # The handheld knows who has to sign it.
         is_new = delivery.delivery_id not in accepted_ids
         is_from_coordinator = self._channel.roster.get_role(delivery.origin) is Role.COORDINATOR
-        is_deferred = is_new and self._backlog.must_defer(packet, is_from_coordinator)
+        is_deferred = is_new and (
+            (is_from_coordinator and self._backlog.must_yield(packet, now_s))
+            or self._backlog.must_defer(packet, is_from_coordinator)
+        )
         if not (is_deferred or self._store_record(delivery)):
             self.send_result(delivery, Result.UNSTORED, now_s)
             return Verdict.ADMITTED
