@@ -53,3 +53,14 @@ def test_two_resends_of_one_order_are_not_concurrent():
         call_node(node, resend_message, node.node.messenger, node.store.get_outbox_message(order_id))
     simulation.advance_time(10)
     assert list(map(list_concurrent_texts, simulation.coordinators)) == [[], []]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only coordinators have the record")
+def test_handheld_learns_that_two_orders_are_concurrent():
+    simulation = create_command_district()
+    handheld = simulation.handhelds[0]
+    for author, text in zip(simulation.coordinators, ("Go north", "Go south"), strict=True):
+        submit_message(author, handheld.address, text)
+    simulation.advance_time(120)
+    orders = [message for message in handheld.store.list_inbox() if isinstance(message.content, str)]
+    assert [handheld.store.is_order_concurrent(order.message_id) for order in orders] == [True, True]

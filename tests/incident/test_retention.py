@@ -361,3 +361,19 @@ def test_sender_without_a_route_learns_that_its_message_has_a_single_copy():
     message_id = submit_message(hidden, COMMAND_RECIPIENT, "Glove found")
     wait_for_delivery(simulation, hidden, message_id)
     assert has_single_copy(hidden.store.get_outbox_message(message_id))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a sender offers one message at a time")
+@FROM_THE_SENDER
+def test_retained_sos_does_not_return_before_its_cancellation(rig):
+    simulation, messenger = rig.simulation, rig.handheld.node.messenger
+    call_node(rig.handheld, SosService(messenger).cancel_alert, raise_alert(simulation, rig.handheld))
+    sos, _ = sorted(rig.handheld.store.list_outbox(), key=lambda message: message.row_id)
+    simulation.advance_time(30)
+    while not (offer := messenger._retained._offer) or offer.message.row_id != sos.row_id:
+        simulation.advance_time(1)
+    simulation.crash_node(rig.day)
+    simulation.restart_node(rig.night)
+    while not (alerts := SosService(rig.night.node.messenger).list_alerts()):
+        simulation.advance_time(1)
+    assert alerts[0].state == "cancelled"

@@ -259,17 +259,12 @@ def test_teammate_that_returns_late_gets_the_sos_and_exports_it(rig, absence_s):
     assert [kind for _, kind, _, _ in points] == ["sos"]
 
 
-EXPORT_READS_THE_INBOX = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="an export reads alerts only from the inbox"
-)
-
-
-@pytest.mark.parametrize("name", ["other", pytest.param("base", marks=EXPORT_READS_THE_INBOX)])
+@pytest.mark.parametrize("name", ["other", "base"])
 def test_export_has_a_coordinator_s_own_sos(rig, name):
-    rig.send_alert(rig.other, sender=rig.base)
+    rig.send_alert(rig.other, rig.teammate, sender=rig.base)
     exporter = getattr(rig, name)
     query = TrackQuery(exporter.database, bytes.hex, lambda _: True, own_address=exporter.identity.address)
-    assert "sos" in [waypoint.kind for waypoint in query.generate_waypoints()]
+    assert [w.address for w in query.generate_waypoints() if w.kind == "sos"] == [rig.base.identity.address]
 
 
 @pytest.mark.parametrize("name", ["base", "teammate"])

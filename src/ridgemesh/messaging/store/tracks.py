@@ -2,6 +2,7 @@
 
 import sqlite3
 from collections.abc import Iterator, Sequence
+from itertools import chain
 from operator import attrgetter
 from typing import Any, NamedTuple
 
@@ -105,11 +106,19 @@ class TrackReader:
 
     def generate_labeled_points(self) -> Iterator[tuple[bytes, str, str, Point]]:
         """Yield the sender, kind, text and point of each SOS, emergency position and point of interest."""
-        rows = self._select_rows(
-            f"sender, coalesce(notice_kind, iif(is_emergency, 'emergency', 'point')), text, {_POINT_COLUMNS}",
-            "AND (is_emergency OR notice_kind = 'sos' OR is_point AND notice_kind IS NULL) ORDER BY row_id",
+        label = "coalesce(notice_kind, iif(is_emergency, 'emergency', 'point')), text"
+        is_labeled = "(is_emergency OR notice_kind = 'sos' OR is_point AND notice_kind IS NULL)"
+        received = self._select_rows(
+            f"sender, {label}, {_POINT_COLUMNS}", f"AND {is_labeled} ORDER BY row_id"
         )
-        for sender, kind, text, *values in rows:
+        sent = self._database.execute(  # The copies and resends of a message are one point.
+            f"SELECT coalesce(author, ?), {label}, written_at_s - fix_age_s AS time_s, min(row_id),"
+            f" {format_checked_columns('outbox')} FROM outbox WHERE lat IS NOT NULL AND {is_labeled}"
+            " AND (notice_kind IS NULL OR NOT is_point) AND time_s >= ? AND time_s < ?"
+            " GROUP BY author, notice_id, written_at_s, lat, lon ORDER BY time_s",
+            (self._own_address, *self._period_s),
+        )
+        for sender, kind, text, *values in chain(received, sent):
             yield sender, kind, text or "", _parse_point(values)
 
     def _select_rows(self, columns: str, clause: str, *parameters: object) -> sqlite3.Cursor:
