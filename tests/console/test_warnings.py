@@ -96,7 +96,6 @@ def test_revoked_coordinator_says_so(open_console, device):
 def test_expired_guest_does_not_say_connected(open_console, monkeypatch):
     Path("guests.csv").write_text("call sign,role\nGuest,handheld\n")
     with monkeypatch.context() as patch:
-        patch.setenv("RIDGEMESH_CERTIFICATES", "1")
         patch.setattr(time, "time", Mock(return_value=time.time() - 7200))
         run_line("district add d guests.csv --hours 1")
     with run_directory("guest") as guest:

@@ -5,10 +5,12 @@ from random import Random
 import pytest
 from hypothesis import given
 from hypothesis import strategies as st
-from support.certificates import AUTHORITY, NOW_S, create_identity
+from support.certificates import AUTHORITY, NOW_S, create_founding_roster, create_identity
 
 from ridgemesh.core.errors import MalformedPacketError, StorageError
 from ridgemesh.crypto.register import CERTIFICATES, Register
+from ridgemesh.crypto.roster import Roster
+from ridgemesh.crypto.roster_changes import sign_roster
 from ridgemesh.crypto.statement import (
     HEAD_BYTES_MAX,
     CommandGrant,
@@ -20,6 +22,7 @@ from ridgemesh.crypto.statement import (
 from ridgemesh.crypto.statement_store import StatementStore
 from ridgemesh.testbed.sim.flash import SimulatedFlash
 
+FOUNDING = create_founding_roster()
 ADDRESSES, EPOCHS = st.integers(1, 8000), st.integers(1, 4095)
 ENTRIES = st.one_of(
     st.builds(Revocation, ADDRESSES, EPOCHS),
@@ -34,6 +37,7 @@ class History:
         for number, entries in enumerate(batches, 2):
             head, pages = sign_statement(
                 AUTHORITY,
+                FOUNDING,
                 previous,
                 entries,
                 number=number,
@@ -41,7 +45,7 @@ class History:
                 merge_number=0,
                 issued_at_s=NOW_S,
             )
-            previous = verify_statement(head, AUTHORITY.public_key)
+            previous = verify_statement(head, FOUNDING)
             self.heads.append(head)
             self.pages += pages
 
@@ -56,7 +60,7 @@ class History:
 
 
 def create_store(flash=None):
-    return StatementStore(Register(flash), AUTHORITY.public_key, 1)
+    return StatementStore(Register(flash), FOUNDING)
 
 
 def create_revocations(first_address, count, key_epoch=1):
@@ -97,7 +101,10 @@ def test_changed_head_or_page_is_refused():
         with pytest.raises(MalformedPacketError):
             store.receive_head(head[:index] + bytes([head[index] ^ 1]) + head[index + 1 :])
     with pytest.raises(MalformedPacketError):
-        StatementStore(Register(), create_identity("Base").public_key, 1).receive_head(head)
+        other = create_identity("Base")
+        StatementStore(
+            Register(), Roster(sign_roster(other, 1, list(FOUNDING)), other.public_key)
+        ).receive_head(head)
     store.receive_head(head)
     assert not any(store.receive_page(page[:size]) for size in range(len(page)))
     assert store.current is None and store.get_revocation_epoch(10) == 0

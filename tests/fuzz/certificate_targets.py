@@ -26,8 +26,8 @@ from ridgemesh.crypto.certified_roster import CertifiedRoster
 from ridgemesh.crypto.roster import Role
 from ridgemesh.crypto.snapshot import import_snapshot, parse_snapshot
 from ridgemesh.node.certificates import packets
-from ridgemesh.node.certificates.chunks import encode_certificate_chunk
 from ridgemesh.node.remote import messages as remote
+from ridgemesh.node.updates.chunks import encode_certificate_chunk
 from ridgemesh.node.updates.messages import UpdateType, parse_message
 from ridgemesh.radio.wire.frame import parse_frame
 

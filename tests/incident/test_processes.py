@@ -139,7 +139,7 @@ def test_logs_converge_through_random_kills_pauses_partitions_and_disk_losses(tm
 
     base, peer, _, revoked = coordinators
     node = load_node(base.layout.directory)
-    roster = copy(node.membership.roster)
+    roster = copy(node.membership.roster.founding)
     sign_change(roster, create_identity("authority"), encode_revocation(4))
     base.client.apply_membership_item("update", get_update(roster, roster.number))
     wait_until(

@@ -12,6 +12,7 @@ from ridgemesh.backbone.hub.transport import Hub
 from ridgemesh.backbone.lxmf import create_message
 from ridgemesh.backbone.packet import BackbonePacket, PacketType, create_proof, parse_packet
 from ridgemesh.core.errors import MalformedPacketError
+from ridgemesh.crypto.certified_roster import CertifiedRoster
 from ridgemesh.crypto.identity import generate_identity
 from ridgemesh.crypto.roster import Role
 from ridgemesh.crypto.token import TokenMode, decrypt_with_identity, encrypt_to_identity
@@ -89,7 +90,7 @@ class Backbone(EventLoop):
         self.hub = self.timer_owners["hub"] = Hub(bytes(range(16)), self.random, self.send_bytes, pytest.fail)
         identities, roster = create_roster(self.random, [Role.COORDINATOR] * 2)
         self.hosts = [
-            Host(self, index, identity, Membership(roster, bytes(32), index + 1))
+            Host(self, index, identity, Membership(CertifiedRoster(roster), bytes(32), index + 1))
             for index, identity in enumerate(identities)
         ] + [Host(self, index, generate_identity(self.random), None) for index in (2, 3)]
         self.advance_time(30)

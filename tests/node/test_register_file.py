@@ -13,10 +13,10 @@ from support.commands import ROSTER, run_line
 from ridgemesh.core.arena import Arena
 from ridgemesh.crypto.register import CERTIFICATES, FINGERPRINTS
 from ridgemesh.crypto.roster import Role, create_member
-from ridgemesh.node.certificates.updater import StatementUpdater
 from ridgemesh.node.context import NodeContext
 from ridgemesh.node.directory import load_node
-from ridgemesh.provisioning.certified_district import open_any_district
+from ridgemesh.node.updates.updater import MembershipUpdater
+from ridgemesh.provisioning.district import open_district
 
 DIRECTORY = Path("d/nodes/north")
 
@@ -25,17 +25,15 @@ DIRECTORY = Path("d/nodes/north")
 def issuer(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
     Path("roster.csv").write_text(ROSTER)
-    with monkeypatch.context() as patch:
-        patch.setenv("RIDGEMESH_CERTIFICATES", "1")
-        run_line("provision roster.csv d --hub 127.0.0.1:4242")
-    with open_any_district(Path("d")) as district:
+    run_line("provision roster.csv d --hub 127.0.0.1:4242")
+    with open_district(Path("d")) as district:
         return district._issuer
 
 
 def start_updater():
     node = load_node(DIRECTORY)
     context = NodeContext(node.config.role, node.identity, Random(1), node.membership)
-    return StatementUpdater(context, Arena(StatementUpdater.STATE_BYTES), Mock(), 0)
+    return MembershipUpdater(context, Arena(MembershipUpdater.STATE_BYTES), Mock(), 0)
 
 
 def add_handhelds(issuer, count):

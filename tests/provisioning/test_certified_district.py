@@ -1,4 +1,4 @@
-"""The commands of docs/guide/membership.md in a district with certificates."""
+"""The commands for guests, and for a district of an earlier release."""
 
 import re
 import shutil
@@ -10,6 +10,7 @@ import pytest
 from support.commands import read_tree, run_directory, run_hub, run_line
 from support.processes import assert_text_is_delivered, wait_until
 from support.serial_devices import SerialTnc
+from support.serial_rosters import write_serial_revocation
 
 from ridgemesh.crypto.certificate import RefusalCause
 from ridgemesh.node.directory import load_node
@@ -20,11 +21,8 @@ VOLUNTEERS = "call sign,role,team,name,phone\nSpare 1,searcher,,Ann Example,555-
 
 
 @pytest.fixture
-def district(monkeypatch):
-    """The switch is needed only to create it."""
-    with monkeypatch.context() as patch:
-        patch.setenv("RIDGEMESH_CERTIFICATES", "1")
-        run_line("provision roster.csv d --hub 127.0.0.1:4242")
+def district():
+    run_line("provision roster.csv d --hub 127.0.0.1:4242")
     Path("volunteers.csv").write_text(VOLUNTEERS)
 
 
@@ -108,16 +106,6 @@ def test_refused_command_changes_nothing(district, command_line, expected_messag
     assert read_tree() == expected_files
 
 
-@pytest.fixture
-def without_certificates(monkeypatch):
-    monkeypatch.delenv("RIDGEMESH_CERTIFICATES", raising=False)
-
-
-def test_guests_need_certificates(without_certificates, nodes_directory):
-    for command_line in "district delegate d base", "guest list -n d/nodes/base":
-        assert "RIDGEMESH_CERTIFICATES=1" in run_line(command_line, expected_status=2)
-
-
 def test_expired_delegation_admits_nobody(district, monkeypatch):
     delegate_to_base("--hours 1")
     advance_clock(monkeypatch, 2)
@@ -164,7 +152,7 @@ def test_damaged_update_file_is_refused(district):
 
 
 @pytest.mark.slow
-def test_serial_district_migrates_and_admits_and_revokes_a_guest_on_real_processes(tmp_path, monkeypatch):
+def test_serial_district_migrates_and_admits_and_revokes_a_guest_on_real_processes(tmp_path):
     def get_membership(client):
         return client.get_status()["membership"]
 
@@ -178,14 +166,11 @@ def test_serial_district_migrates_and_admits_and_revokes_a_guest_on_real_process
         run_line(f"provision roster.csv d --hub {hub_address} {modem}")
         config_path = Path("d/nodes/north/config.toml")
         config_path.write_text(config_path.read_text().replace("tnc1", "tnc0"))
-        run_line("district revoke d lost")  # No node has this change.
-        shutil.copy("d/district.update", "serial.update")
+        write_serial_revocation("Lost")  # No node has this change.
 
-        monkeypatch.setenv("RIDGEMESH_CERTIFICATES", "1")
         base, gateway = (stack.enter_context(run_directory(name)) for name in ("base", "north"))
-        assert "district upgrade" in run_line("publish serial.update -n d/nodes/base", expected_status=2)
-        run_line("district upgrade d")
-        monkeypatch.delenv("RIDGEMESH_CERTIFICATES")
+        assert "roster 3 and key epoch 1" in run_line("publish d/district.update -n d/nodes/base")
+        wait_until(lambda: get_membership(gateway)["roster_number"] == 3)
         run_line("district delegate d base")
         assert "may admit 200 guests" in run_line("publish d/district.update -n d/nodes/base")
         wait_until(lambda: get_membership(gateway)["key_epoch"] == 1)

@@ -15,7 +15,6 @@ from support.serial_devices import SerialTnc
 
 from ridgemesh.core.arena import Arena
 from ridgemesh.core.errors import InputError, StorageError
-from ridgemesh.crypto.roster_changes import get_update
 from ridgemesh.daemon.client import NodeClient
 from ridgemesh.messaging.model import InboxMessage, Location
 from ridgemesh.messaging.store.database import open_database
@@ -24,7 +23,7 @@ from ridgemesh.node.context import NodeContext
 from ridgemesh.node.directory import load_node
 from ridgemesh.node.layout import NodeLayout
 from ridgemesh.node.names import resolve_address
-from ridgemesh.node.updates.membership_writer import MembershipWriter
+from ridgemesh.node.register_file import RegisterFile
 from ridgemesh.node.updates.updater import MembershipUpdater
 from ridgemesh.provisioning.update_file import read_update_file
 
@@ -106,7 +105,7 @@ def test_revocation_survives_a_restart(nodes_directory):
     node = load_node(nodes_directory / "lost")
     context = NodeContext(node.config.role, node.identity, Random(1), node.membership)
     updater = MembershipUpdater(context, Arena(MembershipUpdater.STATE_BYTES), Mock(), 0)
-    updater.apply_update(get_update(read_update_file(Path("d/district.update")).roster, 2), 0)
+    updater.apply_snapshot(read_update_file(Path("d/district.update")).snapshot.encode(), 0)
     assert load_node(nodes_directory / "lost").membership.is_revoked
 
 
@@ -115,10 +114,10 @@ def test_revoked_call_sign_can_be_issued_again_and_its_old_key_opens_nothing(nod
     assert "Already revoked" in run_line("district revoke d lost")
     Path("roster.csv").write_text(ROSTER + "../Запад,relay\n")
     assert run_line("district add d roster.csv").count("Added") == 2
-    old_node, new_node = load_node(nodes_directory / "lost"), load_node(nodes_directory / "lost_6")
-    assert (new_node.membership.roster.number, new_node.membership.key_epoch) == (6, 1)
+    old_node, new_node = load_node(nodes_directory / "lost"), load_node(nodes_directory / "lost_5")
+    assert (new_node.membership.roster.number, new_node.membership.key_epoch) == (2, 1)
     assert old_node.membership.roster.number == 1
-    assert load_node(nodes_directory / "relay").membership.short_address == 5
+    assert load_node(nodes_directory / "relay").membership.short_address == 7424
     with pytest.raises(InputError):
         read_update_file(Path("d/district.update")).unwrap_credentials(old_node.identity, 2)
     output = run_line("publish d/district.update -n d/nodes/lost", expected_status=2)
@@ -170,11 +169,11 @@ def test_altered_card_is_refused(nodes_directory):
 
 def test_change_made_on_a_restored_backup_is_reported(nodes_directory):
     shutil.copytree("d", "backup")
+    run_line("district revoke d alpha-1")
     join_by_card("guest", "relay")
     run_line("district revoke backup lost")
     assert "conflicts" in run_line("publish backup/district.update -n d/nodes/guest", expected_status=2)
-    shutil.copy("d/nodes/guest/roster.bin", "backup")
-    run_line("district revoke backup lost")
+    run_line("district merge backup d/nodes/guest/roster.bin")
     assert "is not running" in run_line("publish backup/district.update -n d/nodes/guest", expected_status=2)
 
 
@@ -201,7 +200,7 @@ def test_changes_spread_between_real_processes(tmp_path):
             join_by_card("guest", "coordinator", f"--hub {hub_address}")
             run_line("district revoke d lost")
             for _ in range(2):
-                assert "roster 6 and key epoch 1" in run_line("publish d/district.update -n d/nodes/base")
+                assert "roster 2 and key epoch 1" in run_line("publish d/district.update -n d/nodes/base")
             wait_for_key(gateway)
             wait_until(lambda: lost.get_status()["membership"]["is_revoked"])
             with pytest.raises(InputError, match="this device is revoked"):
@@ -225,7 +224,7 @@ def test_changes_spread_between_real_processes(tmp_path):
 
 
 def test_publish_compares_the_update_with_the_unsaved_roster_of_the_node(nodes_directory, monkeypatch):
-    monkeypatch.setattr(MembershipWriter, "_write_roster", Mock(side_effect=StorageError("disk is full")))
+    monkeypatch.setattr(RegisterFile, "write", Mock(side_effect=StorageError("disk is full")))
     node = load_node(nodes_directory / "base")
     context = NodeContext(node.config.role, node.identity, Random(1), node.membership)
     updater = MembershipUpdater(context, Arena(MembershipUpdater.STATE_BYTES), Mock(), 0)
@@ -260,7 +259,6 @@ def test_publish_continues_after_a_peer_has_supplied_the_same_update(nodes_direc
         assert client.get_status()["membership"]["key_epoch"] == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no restored file records the later epochs")
 def test_restored_authority_issues_no_key_that_a_revoked_device_holds(nodes_directory):
     def read_district_key(directory, name):
         node = load_node(nodes_directory / name)
@@ -272,3 +270,24 @@ def test_restored_authority_issues_no_key_that_a_revoked_device_holds(nodes_dire
     key_of_lost_device = read_district_key("d", "lost")
     run_line("district revoke restored alpha-1 lost")
     assert read_district_key("restored", "base") != key_of_lost_device
+
+
+def test_restored_authority_issues_no_command_key_that_a_revoked_coordinator_holds():
+    Path("roster.csv").write_text(ROSTER + "Desk,coordinator,\nNight,coordinator,\n")
+    run_line("provision roster.csv d --hub 127.0.0.1:4242")
+    run_line("district backup d restored")
+    run_line("district revoke d desk")
+    run_line("district revoke restored desk night")
+    original, restored = (
+        read_update_file(Path(name, "district.update")).roster for name in ("d", "restored")
+    )
+    assert restored.get_command_key().generation > original.get_command_key().generation
+
+
+def test_revocation_in_a_file_with_a_lower_number_is_not_ignored_silently(nodes_directory):
+    shutil.copytree("d", "backup")
+    for _ in range(2):
+        run_line("district replace-key d")
+    run_line("district revoke backup lost")
+    shutil.copy("d/certificates.bin", "d/nodes/base")
+    assert "conflicts" in run_line("publish backup/district.update -n d/nodes/base", expected_status=2)

@@ -10,27 +10,36 @@ from support.membership import (
     boot_as,
     create_addition,
     create_district,
+    create_update_file,
     ignore_revocation,
     list_frames,
     list_outdated_nodes,
     revoke_node,
+    sign_serial_changes,
 )
 
 from ridgemesh.core.errors import MalformedPacketError, StorageError
 from ridgemesh.crypto.identity import generate_identity
 from ridgemesh.crypto.key_chain import KeyGrant, derive_district_key, wrap_grant
 from ridgemesh.crypto.roster import Role, create_member
-from ridgemesh.crypto.roster_changes import KEY_REPLACEMENT, encode_addition, get_update, sign_change
+from ridgemesh.crypto.roster_changes import (
+    KEY_REPLACEMENT,
+    encode_addition,
+    encode_revocation,
+    get_update,
+    sign_change,
+)
+from ridgemesh.crypto.snapshot import Snapshot
+from ridgemesh.crypto.statement import sign_statement
 from ridgemesh.messaging.model import MessageStatus
 from ridgemesh.node.config import ModemAddress, NodeConfig
 from ridgemesh.node.directory import load_node, provision_node
 from ridgemesh.node.updates.messages import UpdateType
 from ridgemesh.node.updates.radio_distributor import RadioDistributor
 from ridgemesh.node.updates.updater import KEY_RETIREMENT_AGE_S, KEY_SWITCH_AGE_S
-from ridgemesh.provisioning.update_file import encode_update_file, parse_update_file
 from ridgemesh.radio.network import RadioNetwork
 from ridgemesh.radio.wire.frame import StandaloneType, encode_standalone_frame, parse_frame
-from ridgemesh.testbed.sim.authority import publish_changes
+from ridgemesh.testbed.sim.authority import publish_changes, publish_roster
 
 
 def test_district_without_updates_sends_no_update_frame():
@@ -113,7 +122,7 @@ def test_revoked_handheld_that_claims_another_address_gets_no_key_and_no_route()
     simulation.advance_time(600)
 
     status = lost.get_node_status()
-    assert (status["membership"]["roster_number"], status["membership"]["key_epoch"]) == (3, 0)
+    assert (status["membership"]["roster_number"], status["membership"]["key_epoch"]) == (2, 0)
     assert status["membership"]["last_update_error"] == "envelope failed authentication"
     assert status["radio"]["frames_received"] == 0
 
@@ -136,7 +145,7 @@ def test_member_that_was_off_and_wiped_routers_rejoin_after_two_epochs(mtu_bytes
 
     assert_text_is_delivered(simulation, absent, base)
     assert list_outdated_nodes(simulation, key_epoch=2) == [lost]
-    assert bytes(absent.host.membership.roster) == bytes(base.host.membership.roster)
+    assert absent.host.membership.roster.statements.current == base.host.membership.roster.statements.current
     simulation.assert_promises_kept()
 
 
@@ -190,9 +199,10 @@ def provision_replacement(simulation, node, directory):
     addition = encode_addition(create_member(0, identity.public_key, role, "Replacement"))
     publish_changes(simulation.district, host, addition)
     roster = host.membership.roster
-    update_file = parse_update_file(encode_update_file(simulation.district.authority, roster))
+    update_file = create_update_file(simulation.district, roster)
     config = NodeConfig(role, ModemAddress("kiss+tcp", "127.0.0.1:1"))
-    provision_node(directory, config, identity, update_file.unwrap_credentials(identity, len(roster)))
+    short_address = roster.find_member(identity.address).short_address
+    provision_node(directory, config, identity, update_file.unwrap_credentials(identity, short_address))
     simulation.restart_node(node)
     boot_as(node, identity, load_node(directory).membership)
 
@@ -223,17 +233,17 @@ def test_device_added_after_a_revocation_gets_a_route_and_accepts_the_keys_that_
     assert_text_is_delivered(simulation, simulation.handhelds[0], base)
 
 
-def test_update_is_applied_only_after_it_is_stored():
+def test_serial_update_is_applied_only_after_it_is_stored():
     class FullDisk:
         def save_roster(self, data):
             raise StorageError("disk is full")
 
-        map_unsaved_roster = save_roster
-
     simulation = create_district()
     relay = simulation.relays[0]
     relay.host.membership.store = FullDisk()
-    revoke_node(simulation, simulation.handhelds[1])
+    revocation = encode_revocation(simulation.handhelds[1].host.membership.short_address)
+    roster = sign_serial_changes(simulation.district, revocation, KEY_REPLACEMENT)
+    publish_roster(simulation.district, simulation.coordinators[0].host, roster)
     simulation.wait_until(lambda: relay.node.updater.get_status()["last_update_error"] == "disk is full")
     assert relay.node.updater.version == (1, 0)
     relay.host.membership.store = None
@@ -247,11 +257,15 @@ def test_update_or_key_that_the_authority_did_not_issue_is_refused():
         simulation.relays[0].node.updater,
         simulation.relays[1].node.updater,
     )
-    forged_roster, roster = copy(district.roster), copy(district.roster)
+    forged_roster, roster = copy(district.roster.founding), copy(district.roster.founding)
     sign_change(forged_roster, forger.identity, KEY_REPLACEMENT)
     sign_change(roster, district.authority, KEY_REPLACEMENT)
     with pytest.raises(MalformedPacketError):
         updater.apply_update(get_update(forged_roster, 2), 0)
+    fields = {"number": 2, "key_epoch": 1, "merge_number": 0, "issued_at_s": 0}
+    head, _ = sign_statement(forger.identity, district.roster.founding, None, [], **fields)
+    with pytest.raises(MalformedPacketError):
+        updater.apply_snapshot(Snapshot(head).encode(), 0)
     updater.apply_update(get_update(roster, 2), 0)
     with pytest.raises(MalformedPacketError):
         updater.apply_update(get_update(roster, 2), 0)
@@ -279,7 +293,7 @@ def test_malformed_update_frames_do_not_block_a_later_update():
             [
                 0,
                 random.randrange(9),
-                random.randrange(len(UpdateType) + 1),
+                random.randrange(max(UpdateType) + 2),
                 0,
                 random.randrange(4),
                 0,
@@ -296,4 +310,4 @@ def test_malformed_update_frames_do_not_block_a_later_update():
         simulation.advance_time(0.1)
     assert relay.node.updater.version == (1, 0)
     revoke_node(simulation, simulation.handhelds[1])
-    simulation.wait_until(lambda: relay.node.updater.version == (3, 1), timeout_s=900)
+    simulation.wait_until(lambda: relay.node.updater.version == (2, 1), timeout_s=900)

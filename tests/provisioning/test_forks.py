@@ -1,5 +1,6 @@
 """Detection and repair of a roster that a restored authority backup has forked."""
 
+import shutil
 from contextlib import ExitStack
 from copy import copy
 from dataclasses import replace
@@ -19,27 +20,26 @@ from support.membership import (
 )
 from support.processes import assert_text_is_delivered as assert_text_reaches_client
 from support.processes import reserve_port, start_command, wait_until
+from support.serial_rosters import write_serial_changes, write_serial_revocation
 from support.simulation import create_chain
 
 from ridgemesh.core.errors import InputError
 from ridgemesh.crypto.identity import generate_identity
 from ridgemesh.crypto.roster import Role
-from ridgemesh.crypto.roster_changes import get_update
+from ridgemesh.crypto.roster_changes import KEY_REPLACEMENT, parse_addition
 from ridgemesh.messaging.model import MessageStatus
-from ridgemesh.provisioning.merge import find_abandonment, merge_rosters
+from ridgemesh.node.directory import load_node
+from ridgemesh.provisioning.issuer import Issuer
 from ridgemesh.provisioning.update_file import read_update_file
-from ridgemesh.testbed.sim.authority import publish_changes, sign_changes
+from ridgemesh.testbed.sim.authority import publish_changes, publish_snapshot
 
 
 def publish_merge(simulation, publisher, own, other):
-    roster = merge_rosters(simulation.district.authority, copy(own), copy(other)).roster
-    updater, now_s = publisher.node.updater, publisher.host.now_s
-    if abandonment := find_abandonment(updater.membership.roster, roster):
-        updater.apply_abandonment(abandonment, now_s)
-    for number in range(updater.version[0] + 1, roster.number + 1):
-        updater.apply_update(get_update(roster, number), now_s)
-    publish_changes(simulation.district, publisher.host)
-    return roster
+    issuer = Issuer(simulation.district.authority, copy(own))
+    issuer.roster.own_short_address = 0
+    issuer.merge_roster(other, publisher.host.get_utc_s())
+    publish_snapshot(simulation.district, publisher.host, issuer)
+    return issuer.roster
 
 
 @pytest.mark.parametrize("second_name", ["coordinator1", pytest.param("relay1", marks=pytest.mark.slow)])
@@ -58,7 +58,7 @@ def test_fork_is_reported_and_a_merge_excludes_the_revoked_device(
     )
     revoke_node(simulation, lost, base)
     additions = [create_addition(Role.HANDHELD, f"New {index}") for index in range(addition_count)]
-    publish_changes(simulation.district, second.host, *additions)
+    publish_changes(simulation.district, second.host, *additions, *[KEY_REPLACEMENT] * addition_count)
     simulation.wait_until(lambda: all(map(list_alerts, [*simulation.coordinators, second])), timeout_s=300)
     simulation.advance_time(2 * 3600)
     assert [kind for kind, _ in list_alerts(base)] == ["forked_roster"]
@@ -67,33 +67,30 @@ def test_fork_is_reported_and_a_merge_excludes_the_revoked_device(
     roster = publish_merge(simulation, base, *rosters[:: -1 if is_revocation_abandoned else 1])
     nodes = [node for node in simulation.nodes.values() if node is not lost]
     simulation.wait_until(
-        lambda: {node.node.updater.version for node in nodes} == {(roster.number, 2)}, timeout_s=1200
+        lambda: {node.node.updater.version for node in nodes} == {(roster.number, roster.key_epoch)},
+        timeout_s=1200,
     )
-    assert {bytes(node.host.membership.roster) for node in nodes} == {bytes(roster)}
+    assert {node.host.membership.roster.statements.current for node in nodes} == {roster.statements.current}
     ignore_revocation(lost)
     message_id = lost.send_text(base.address, "revoked", expiry_s=600)
     assert_text_is_delivered(simulation, member, distant)
     simulation.advance_time(700)
     assert lost.get_status(message_id) is MessageStatus.FAILED
-    assert lost.host.membership.key_epoch < 2
+    assert lost.host.membership.key_epoch < roster.key_epoch
     assert not any(map(list_alerts, nodes))
 
 
-ADDRESS_IS_SHARED = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a radio frame names its sender only by short address"
-)
-
-
-@pytest.mark.parametrize("is_forked", [False, pytest.param(True, marks=ADDRESS_IS_SHARED)])
+@pytest.mark.parametrize("is_forked", [False, True])
 def test_gateways_of_two_histories_are_no_duplicate_device(is_forked):
     links = create_chain("gateway0", "gateway1", "gateway2", "gateway0", "handheld0")
     simulation = create_district(links=links, gateway_count=3)
     membership = simulation.coordinators[0].host.membership
     computers = {"South": simulation.nodes["gateway1"], "East": simulation.nodes["gateway2"]}
-    for call_sign, computer in computers.items():
+    for copy_index, (call_sign, computer) in enumerate(computers.items()):
         roster = copy(membership.roster)
+        issuer = Issuer(simulation.district.authority, roster, copy_index * is_forked)
         for name in [call_sign] if is_forked else computers:
-            sign_changes(simulation.district, roster, create_addition(Role.GATEWAY, name))
+            issuer.certify_member(parse_addition(create_addition(Role.GATEWAY, name), 0))
         identity = generate_identity(Random(call_sign))
         short_address = roster.find_member(identity.address).short_address
         boot_as(
@@ -112,7 +109,7 @@ def test_fork_is_reported_and_repaired_between_real_processes():
     Path("roster.csv").write_text(
         "call sign,role\nEast,coordinator\nWest,coordinator\nLost,coordinator\nNorth,gateway\n"
     )
-    Path("new.csv").write_text("call sign,role\nNew,coordinator\n")  # Three changes, with its keys.
+    Path("new.csv").write_text("call sign,role\nNew,coordinator\n")
     with ExitStack() as stack:
         hub_address = f"127.0.0.1:{stack.enter_context(reserve_port())}"
         modem_url = f"kiss+tcp://127.0.0.1:{stack.enter_context(reserve_port())}"
@@ -120,12 +117,13 @@ def test_fork_is_reported_and_repaired_between_real_processes():
         run_line("district backup d backup")
         run_line("district revoke d lost")
         run_line("district add backup new.csv")
+        run_line("district replace-key backup")
         run_line("district install backup new --to d/nodes")
         log_file = stack.enter_context(Path("west.log").open("w"))
         east = stack.enter_context(run_directory("east"))
         west = stack.enter_context(run_directory("west", stderr=log_file))
-        assert "roster 4" in run_line("publish d/district.update -n d/nodes/east")
-        assert "roster 4" in run_line("publish backup/district.update -n d/nodes/west")
+        assert "roster 2" in run_line("publish d/district.update -n d/nodes/east")
+        assert "roster 2" in run_line("publish backup/district.update -n d/nodes/west")
         stack.enter_context(start_command("hub", "--listen", hub_address))
         gateway = stack.enter_context(run_directory("north"))
         wait_until(lambda: all(get_membership(client)["alerts"] for client in (east, west)))
@@ -133,14 +131,13 @@ def test_fork_is_reported_and_repaired_between_real_processes():
         assert "two conflicting rosters" in Path("west.log").read_text()
         assert "district merge" in run_line("publish backup/district.update -n d/nodes/east", 2)
 
-        assert "New was added again" in run_line("district merge backup d/nodes/east/roster.bin")
+        assert "Lost is no longer a member" in run_line("district merge backup d/nodes/east/roster.bin")
         run_line("publish backup/district.update -n d/nodes/west")
-        with run_directory("new"):
-            assert "stop the node" in run_line("publish backup/district.update -n d/nodes/new", 2)
-        run_line("publish backup/district.update -n d/nodes/new")
+        key_epoch = get_membership(west)["key_epoch"]
+        assert key_epoch > 1
         new, lost = (stack.enter_context(run_directory(name)) for name in ("new", "lost"))
         clients = east, west, gateway, new
-        wait_until(lambda: all(get_membership(client)["key_epoch"] == 2 for client in clients))
+        wait_until(lambda: all(get_membership(client)["key_epoch"] == key_epoch for client in clients))
         assert len({get_membership(client)["roster_fingerprint"] for client in clients}) == 1
         assert not any(get_membership(client)["alerts"] for client in clients)
         assert_text_reaches_client(new, east, "merged")
@@ -149,7 +146,7 @@ def test_fork_is_reported_and_repaired_between_real_processes():
             lost.send_message({"to": "west", "text": "revoked"})
 
 
-def test_publish_undoes_two_nested_forks():
+def test_publish_repairs_two_nested_forks():
     run_line("provision roster.csv d --hub 127.0.0.1:1")
     run_line("district backup d first")
     run_line("district replace-key d")
@@ -164,3 +161,25 @@ def test_publish_undoes_two_nested_forks():
         run_line("publish d/district.update -n d/nodes/base")
         expected = read_update_file(Path("d/district.update")).roster.get_fingerprint().hex()
         assert get_membership(client)["roster_fingerprint"] == expected
+
+
+@pytest.mark.parametrize("has_statement", [False, True])
+def test_fork_of_an_earlier_release_is_merged_and_published_on_the_stopped_node(
+    nodes_directory, has_statement
+):
+    shutil.copytree("d", "other")
+    write_serial_revocation("Lost")
+    write_serial_changes(create_addition(Role.RELAY, "Peak"), directory="other")
+    if has_statement:
+        run_line("district revoke d alpha-1")
+    with run_directory("base"):
+        run_line("publish d/district.update -n d/nodes/base")
+        assert "conflicts" in run_line("publish other/district.update -n d/nodes/base", 2)
+        run_line("district merge d other/roster.bin")
+        assert "stop the node" in run_line("publish d/district.update -n d/nodes/base", 2)
+    assert "Start the node" in run_line("publish d/district.update -n d/nodes/base")
+
+    membership = load_node(nodes_directory / "base").membership
+    call_signs = {member.call_sign for member in membership.roster if not member.is_revoked}
+    assert call_signs == {"Base", "North", "Peak"} | (set() if has_statement else {"Alpha 1"})
+    assert membership.key_epoch == membership.roster.key_epoch > 1 + has_statement

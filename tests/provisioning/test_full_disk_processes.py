@@ -7,7 +7,6 @@ from support.api import send_request
 from support.commands import run_line
 from support.processes import start_command, wait_until
 
-from ridgemesh.crypto.roster_changes import get_update
 from ridgemesh.daemon.client import NodeClient
 from ridgemesh.node.directory import load_node
 from ridgemesh.provisioning.update_file import read_update_file
@@ -16,12 +15,12 @@ from ridgemesh.provisioning.update_file import read_update_file
 def test_update_that_is_in_force_but_unsaved_gets_status_507(nodes_directory):
     directory, update_path = nodes_directory / "base", nodes_directory.parent / "district.update"
     run_line("district revoke d lost")
-    roster, client = read_update_file(update_path).roster, NodeClient(directory)
+    (roster, _, _, snapshot), client = read_update_file(update_path), NodeClient(directory)
     with start_command("run", directory) as process:
         wait_until(client.is_running)
         resource.prlimit(process.pid, resource.RLIMIT_FSIZE, (1, resource.RLIM_INFINITY))
-        body = json.dumps({"hex": get_update(roster, 2).hex()})
-        status_code, response = send_request(directory, "POST", "/membership/update", body)
+        body = json.dumps({"hex": snapshot.encode().hex()})
+        status_code, response = send_request(directory, "POST", "/membership/snapshot", body)
         assert status_code == 507 and "a restart would discard" in response["error"]
         assert client.get_status()["membership"]["roster_number"] == 2
 

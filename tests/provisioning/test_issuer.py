@@ -11,9 +11,11 @@ from support.certificates import (
     create_applicant,
     create_authority,
     create_founding_roster,
+    create_identity,
 )
 
-from ridgemesh.core.errors import InputError
+from ridgemesh.core.errors import InputError, MalformedPacketError
+from ridgemesh.crypto.certificate import Certificate, sign_certificate
 from ridgemesh.crypto.certified_roster import CertifiedRoster
 from ridgemesh.crypto.roster import Role, create_member
 from ridgemesh.crypto.roster_changes import (
@@ -108,7 +110,7 @@ def test_address_that_two_restores_of_one_backup_have_issued_is_revoked():
     assert all(first.roster.is_revoked(member.address) for member in members)
 
 
-def test_first_statement_brings_a_node_with_an_earlier_serial_roster_up_to_date():
+def test_statement_is_valid_only_for_the_last_serial_roster():
     founding = create_founding_roster()
     for change in (
         encode_addition(create_applicant("Hill", Role.RELAY)),
@@ -118,9 +120,53 @@ def test_first_statement_brings_a_node_with_an_earlier_serial_roster_up_to_date(
         sign_change(founding, AUTHORITY, change)
     sign_command_key(founding, AUTHORITY)
     issuer, roster = Issuer(AUTHORITY, CertifiedRoster(founding)), CertifiedRoster(create_founding_roster())
-    issuer.migrate_roster(NOW_S)
-    import_snapshot(roster, issuer.export_snapshot())
+    issuer.replace_key([5], NOW_S)
+    with pytest.raises(MalformedPacketError, match="for this roster"):
+        import_snapshot(roster, issuer.export_snapshot())
 
-    assert list(roster) == list(founding) and roster.get_relay_index(5) == founding.get_relay_index(5)
-    assert (roster.number, roster.key_epoch) == (founding.number + 1, 1)
-    assert roster.list_command_keys()[-1] == founding.get_command_key()
+    roster.replace_founding(bytes(founding))
+    import_snapshot(roster, issuer.export_snapshot())
+    assert list(roster) == list(issuer.roster) and roster.get_role(5) is None
+    assert (roster.number, roster.key_epoch) == (founding.number + 1, 2)
+
+
+def test_renewal_and_next_holder_of_an_address_never_have_the_previous_fingerprint():
+    """Gateways compare fingerprints, and would never fetch such a certificate."""
+    issuer = create_authority()
+    guest = issuer.certify_member(create_applicant("Guest"), expiry_s=NOW_S)
+    for index in range(1, 1000):
+        previous = issuer.roster.certificates.get_fingerprint(guest.short_address)
+        issuer.certify_member(guest, expiry_s=NOW_S + 60 * index)
+        assert issuer.roster.certificates.get_fingerprint(guest.short_address) != previous
+
+    random = Random(1)
+    members = add_handhelds(issuer, 2000, random, expiry_s=NOW_S)
+    get_fingerprint = issuer.roster.certificates.get_fingerprint
+    previous = {member.short_address: get_fingerprint(member.short_address) for member in members}
+    issuer.replace_key([], NOW_S + 1)
+    for member in add_handhelds(issuer, 1500, random):
+        assert get_fingerprint(member.short_address) != previous.get(member.short_address)
+
+
+def test_forged_certificate_in_a_merged_register_revokes_nobody():
+    issuer, other = create_authority(), CertifiedRoster(create_founding_roster())
+    member = issuer.certify_member(create_applicant("A"))
+    forgery = Certificate(create_applicant("B", short_address=member.short_address), 0)
+    other.certificates.write_certificate(sign_certificate(forgery, create_identity("B")))
+    assert issuer.merge_roster(other, NOW_S) == [] and issuer.roster.find_member(member.address)
+
+
+def test_merge_takes_a_revocation_that_a_node_has_kept_from_a_replaced_statement():
+    original, backup = create_authority(), create_authority(1)
+    original.replace_key([4], NOW_S)
+    for _ in range(2):
+        backup.replace_key([], NOW_S)
+    node_roster = copy(original.roster)
+    import_snapshot(node_roster, backup.export_snapshot())
+    backup.replace_key([], NOW_S)
+    import_snapshot(node_roster, backup.export_snapshot())
+    assert node_roster.statements.has_forked
+
+    backup.merge_roster(node_roster, NOW_S)
+    import_snapshot(node_roster, backup.export_snapshot())
+    assert backup.roster.get_role(4) is None and not node_roster.statements.has_forked

@@ -1,4 +1,4 @@
-"""A revocation that follows many additions, while neighbors have different parts of them."""
+"""A revocation that follows many additions, of which a handheld knows more than its relay."""
 
 import pytest
 from support.busy_district import create_links, run_traffic
@@ -6,11 +6,11 @@ from support.membership import create_addition, create_district, revoke_node
 from support.simulation import create_chain
 
 from ridgemesh.crypto.roster import Role
-from ridgemesh.crypto.roster_changes import KEY_REPLACEMENT, get_update
+from ridgemesh.crypto.roster_changes import KEY_REPLACEMENT
 from ridgemesh.node.updates.messages import UpdateType, parse_message
 from ridgemesh.node.updates.radio_distributor import RadioDistributor
 from ridgemesh.radio.wire.frame import parse_frame
-from ridgemesh.testbed.sim.authority import publish_changes
+from ridgemesh.testbed.sim.authority import publish_changes, publish_roster
 
 
 def revoke_after_additions(margin_db):
@@ -20,10 +20,7 @@ def revoke_after_additions(margin_db):
     (member, lost), (base,) = simulation.handhelds, simulation.coordinators
     additions = (create_addition(Role.HANDHELD, f"new {index}") for index in range(60))
     publish_changes(simulation.district, base.host, *additions)
-    roster = base.host.membership.roster
-    for number in range(2, roster.number + 1):
-        member.node.updater.apply_update(get_update(roster, number), member.host.now_s)
-    member.host.schedule_timer()
+    publish_roster(simulation.district, member.host, base.host.membership.roster)
     simulation.advance_time(60)
     revoke_node(simulation, lost)
     return simulation
@@ -37,11 +34,10 @@ def test_relay_takes_a_revocation_from_its_parent_beside_a_stronger_handheld():
 
 @pytest.mark.slow
 @pytest.mark.parametrize("margin_db", [10, 30])
-def test_handheld_takes_the_key_from_a_relay_with_an_older_roster(margin_db):
+def test_handheld_takes_the_key_from_a_relay_that_lacks_the_additions(margin_db):
     simulation = revoke_after_additions(margin_db)
-    (member, lost), (relay,) = simulation.handhelds, simulation.relays
+    member, lost = simulation.handhelds
     simulation.wait_until(lambda: member.host.membership.key_epoch == 1, 420)
-    assert relay.host.membership.roster.number < member.host.membership.roster.number
     simulation.advance_time(300)
     assert lost.host.membership.key_epoch == 0
 
@@ -58,20 +54,20 @@ def test_relay_grants_no_key_to_a_revoked_handheld_with_a_newer_roster():
 
 
 @pytest.mark.parametrize("name", ["relay0", "handheld0"])
-def test_key_overtakes_the_additions_after_eight_lost_early_grants(name):
+def test_key_overtakes_the_additions_after_eight_lost_grants(name):
     simulation = create_district(links=create_chain(name, "gateway0", "handheld1"))
     node, (gateway,), (base,) = simulation.nodes[name], simulation.gateways, simulation.coordinators
     updater, lost_grants = gateway.node.updater, []
     create_response = updater.create_response
 
-    def lose_early_grants(*arguments):
+    def lose_grants(*arguments):
         response = create_response(*arguments)
-        if response and response.message_type == UpdateType.EARLY_KEY_GRANT and len(lost_grants) < 8:
+        if response and response.message_type == UpdateType.KEY_GRANT and len(lost_grants) < 8:
             lost_grants.append(response)
             return None
         return response
 
-    updater.create_response = lose_early_grants
+    updater.create_response = lose_grants
     additions = (create_addition(Role.HANDHELD, f"new {index}") for index in range(120))
     publish_changes(simulation.district, base.host, *additions)
     revoke_node(simulation, simulation.nodes["handheld1"])
@@ -91,28 +87,24 @@ def test_handheld_learns_its_revocation_behind_four_additions_in_two_minutes(see
 
 
 @pytest.mark.parametrize(
-    ("name", "is_signed", "expected_type"),
+    ("name", "expected_type"),
     [
-        ("handheld0", True, UpdateType.UPDATE_CHUNK),
-        ("handheld0", False, UpdateType.UPDATE_CHUNK),
-        ("handheld1", True, UpdateType.EARLY_KEY_GRANT),
-        ("relay0", True, None),
+        ("handheld0", UpdateType.HEAD_CHUNK),
+        ("handheld1", UpdateType.KEY_GRANT),
+        ("relay0", UpdateType.HEAD_CHUNK),
     ],
 )
-def test_only_a_revoked_handheld_gets_a_chunk_for_an_early_request(name, is_signed, expected_type):
+def test_only_a_revoked_member_gets_the_statement_for_a_key_request(name, expected_type):
     simulation = create_district(startup_s=0)
     gateway, requester, now_s = simulation.gateways[0], simulation.nodes[name], 0.0
     publish_changes(simulation.district, gateway.host, create_addition(Role.HANDHELD), KEY_REPLACEMENT)
     for node in simulation.handhelds[0], simulation.relays[0]:
-        if is_signed:
-            revoke_node(simulation, node, gateway)
-        else:
-            gateway.host.membership.pending_revocations |= {node.host.membership.short_address}
+        revoke_node(simulation, node, gateway)
     server, client = (
         RadioDistributor(node.node.context, node.node.updater, lambda: 0, list, now_s)
         for node in (gateway, requester)
     )
-    request = requester.node.updater.create_early_request(1)
+    request = requester.node.updater.create_key_request(None)
     data = client._encode_frame(gateway.host.membership.short_address, request)
     assert server.receive_frame(parse_frame(data), data, None, now_s)
     response = server.take_frame(now_s)
@@ -120,7 +112,6 @@ def test_only_a_revoked_handheld_gets_a_chunk_for_an_early_request(name, is_sign
 
 
 @pytest.mark.slow
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="requests and grants collide on every hop")
 def test_revocation_crosses_a_busy_chain_of_relays_in_five_minutes():
     links = create_links([4, 6, 6, 4], ["gateway0", "relay0", "relay1", "relay2"], loss=0.05)
     for seed in range(20):

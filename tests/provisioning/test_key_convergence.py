@@ -7,7 +7,14 @@ from random import Random
 from unittest.mock import patch
 
 import pytest
-from support.membership import boot_as, create_addition, create_district, list_alerts, revoke_node
+from support.membership import (
+    boot_as,
+    create_addition,
+    create_district,
+    create_update_file,
+    list_alerts,
+    revoke_node,
+)
 from support.simulation import call_node, create_chain, create_simulation
 
 from ridgemesh.crypto.identity import generate_identity
@@ -18,8 +25,6 @@ from ridgemesh.incident.sos import SosService
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, MessageStatus
 from ridgemesh.node.config import ModemAddress, NodeConfig
 from ridgemesh.node.directory import load_node, provision_node
-from ridgemesh.provisioning.merge import merge_rosters
-from ridgemesh.provisioning.update_file import encode_update_file, parse_update_file
 from ridgemesh.testbed.sim.authority import publish_changes, publish_roster, sign_changes
 
 CELL = [
@@ -155,16 +160,18 @@ def test_change_reaches_a_coordinator_within_seconds_while_most_peers_are_off(is
     simulation.wait_until(lambda: peer.host.membership.key_epoch == 1, timeout_s=10)
 
 
-def test_coordinator_of_an_abandoned_history_is_told_although_its_short_address_is_taken():
+def test_coordinator_of_another_history_is_told_although_its_short_address_is_taken():
     simulation = create_district(links=CELL, coordinator_count=2)
     district, (base, night) = simulation.district, simulation.coordinators
-    identity, kept, abandoned = generate_identity(Random(0)), copy(district.roster), copy(district.roster)
-    sign_changes(district, kept, create_addition(Role.HANDHELD))
-    member = create_member(0, identity.public_key, Role.COORDINATOR, "Night")
-    sign_changes(district, abandoned, encode_addition(member))
-    publish_roster(district, base.host, merge_rosters(district.authority, copy(abandoned), kept).roster)
-    boot_as(night, identity, replace(night.host.membership, roster=abandoned, short_address=len(abandoned)))
-    simulation.wait_until(lambda: list_alerts(night) == [("abandoned_roster", "Night")])
+    identity, other = generate_identity(Random(0)), copy(district.roster)
+    publish_changes(district, base.host, create_addition(Role.COORDINATOR))
+    sign_changes(
+        district, other, encode_addition(create_member(0, identity.public_key, Role.COORDINATOR, "Night"))
+    )
+    short_address = other.find_member(identity.address).short_address
+    simulation.advance_time(10)
+    boot_as(night, identity, replace(night.host.membership, roster=other, short_address=short_address))
+    simulation.wait_until(lambda: all("forked_roster" in dict(list_alerts(node)) for node in (base, night)))
 
 
 @pytest.mark.parametrize("is_order", [True, False])
@@ -246,7 +253,7 @@ def test_relay_resumes_the_age_of_each_key_from_its_directory(tmp_path):
     simulation = create_district(links=create_chain("relay0", "handheld0"))
     district, (relay,) = simulation.district, simulation.relays
     identity, address = relay.node.updater.identity, relay.host.membership.short_address
-    update_file = parse_update_file(encode_update_file(district.authority, district.roster))
+    update_file = create_update_file(district)
     config = NodeConfig(Role.RELAY, ModemAddress("kiss+tcp", "127.0.0.1:1"))
     provision_node(tmp_path / "relay", config, identity, update_file.unwrap_credentials(identity, address))
     keys = [derive_district_key(district.authority, epoch) for epoch in range(3)]
@@ -304,7 +311,7 @@ def apply_random_history(simulation, nodes, roster, random):
             revocation = encode_revocation(lost.pop())
             sign_changes(district, roster, revocation, *[KEY_REPLACEMENT] * random.choice([1, 1, 5]))
         elif action == "add":
-            sign_changes(district, roster, create_addition(Role.HANDHELD, f"new {roster.number}"))
+            sign_changes(district, roster, create_addition(Role.HANDHELD, f"new {len(list(roster))}"))
         if action == "restart":
             restart_node(simulation, node)
         elif action != "stop":

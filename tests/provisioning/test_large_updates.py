@@ -1,11 +1,11 @@
-"""An update that takes the radio longer than a key replacement, and the revocation of a running router."""
+"""Revocations among many other changes, and the revocation of a running router."""
 
 from dataclasses import replace
 from itertools import combinations
 from random import Random
 
 import pytest
-from support.membership import boot_as, create_addition, create_district, revoke_node
+from support.membership import boot_as, create_addition, create_district, create_update_file, revoke_node
 from support.simulation import create_chain
 
 from ridgemesh.crypto.identity import generate_identity
@@ -16,7 +16,6 @@ from ridgemesh.messaging.model import MessageStatus
 from ridgemesh.node.config import ModemAddress, NodeConfig
 from ridgemesh.node.directory import load_node, provision_node
 from ridgemesh.node.updates.messages import UpdateType
-from ridgemesh.provisioning.update_file import encode_update_file, parse_update_file
 from ridgemesh.testbed.sim.authority import publish_changes
 
 
@@ -43,37 +42,7 @@ def test_key_overtakes_a_long_update_but_reaches_no_revoked_device(seed):
         simulation.advance_time(300)
         assert_order_is_delivered(simulation, near, timeout_s=60)
         assert_order_is_delivered(simulation, distant, timeout_s=120)
-    assert distant.host.membership.roster.number < base.host.membership.roster.number
     assert (distant.host.membership.key_epoch, lost.host.membership.key_epoch) == (1, 0)
-
-
-@pytest.mark.parametrize(("revocation_count", "expected_epoch"), [(16, 1), (17, 0)])
-def test_relay_passes_an_early_key_on_only_if_it_knows_every_revocation(revocation_count, expected_epoch):
-    simulation = create_district(links=None, relay_count=1, handheld_count=18, startup_s=0)
-    (gateway,), (relay,), (member, *others) = simulation.gateways, simulation.relays, simulation.handhelds
-    lost = others[:revocation_count]
-    revocations = (encode_revocation(node.host.membership.short_address) for node in lost)
-    publish_changes(simulation.district, gateway.host, *revocations, KEY_REPLACEMENT)
-    for server, node in (gateway, relay), (relay, member), *((relay, node) for node in lost):
-        updater, server_updater = node.node.updater, server.node.updater
-        for request_type in UpdateType.EARLY_KEY_REQUEST, UpdateType.REQUEST:
-            request = updater.create_request()._replace(message_type=request_type)
-            address = updater.membership.short_address
-            if response := server_updater.create_response(address, request, 1, server.host.now_s):
-                assert len(response.encode()) <= 88
-                updater.receive_response(server_updater.membership.short_address, response, node.host.now_s)
-    assert (relay.host.membership.key_epoch, member.host.membership.key_epoch) == (1, expected_epoch)
-    assert not any(node.host.membership.key_epoch for node in lost)
-
-
-def test_handheld_needs_only_the_chunk_that_it_missed():
-    simulation = create_district(startup_s=0)
-    gateway, handheld = simulation.gateways[0], simulation.handhelds[0]
-    publish_changes(simulation.district, gateway.host, *[KEY_REPLACEMENT] * 3)
-    for number in 3, 4, 2:
-        chunk = gateway.node.updater.create_chunk(number, 0, 74)
-        handheld.node.updater.receive_response(0, chunk, handheld.host.now_s)
-    assert handheld.host.membership.roster.number == 4
 
 
 def test_relay_refuses_a_device_within_minutes_of_a_revocation_that_follows_many_additions():
@@ -117,40 +86,34 @@ def test_dozens_of_revocations_overtake_additions(revocation_count):
     )
 
 
-def test_relay_grants_an_early_key_only_after_the_last_page_of_revocations():
-    simulation = create_district(links=None, relay_count=1, handheld_count=80, startup_s=0)
+@pytest.mark.parametrize("revocation_count", [16, 17, 79])
+def test_relay_takes_and_grants_a_key_only_after_the_last_page_of_revocations(revocation_count):
+    simulation = create_district(links=None, relay_count=1, handheld_count=revocation_count + 1, startup_s=0)
     (gateway,), (relay,), (member, *lost) = simulation.gateways, simulation.relays, simulation.handhelds
     revocations = (encode_revocation(node.host.membership.short_address) for node in lost)
     publish_changes(simulation.district, gateway.host, *revocations, KEY_REPLACEMENT)
 
-    def request_early_key(node, server):
-        updater, address = node.node.updater, node.host.membership.short_address
-        return server.node.updater.create_response(address, updater.create_early_request(1), 1, 0)
+    def create_response(server, node, request):
+        response = server.node.updater.create_response(node.host.membership.short_address, request, 80, 0)
+        assert response is None or len(response.encode()) <= 88
+        return response
+
+    def is_granted_by_relay(node):
+        response = create_response(relay, node, node.node.updater.create_key_request(None))
+        return response is not None and response.message_type == UpdateType.KEY_GRANT
 
     def receive_at_relay(response):
         return relay.node.updater.receive_response(gateway.host.membership.short_address, response, 0)
 
-    assert receive_at_relay(request_early_key(relay, gateway))
-    for _ in range(3):
-        assert not any(request_early_key(node, relay) for node in (member, *lost))
-        page = request_early_key(relay, gateway)
-        assert len(page.encode()) <= 88
-        assert not receive_at_relay(page._replace(payload=bytes(2) + page.payload[4:]))
-        assert receive_at_relay(page) and not receive_at_relay(page)
-    assert request_early_key(member, relay)
-    assert not any(request_early_key(node, relay) for node in lost)
-
-
-def test_signed_updates_end_a_suspension_that_a_captured_member_has_invented():
-    simulation = create_district()
-    gateway, relay, handheld = simulation.gateways[0], simulation.relays[1], simulation.handhelds[0]
-    forged_list = b"\1" + handheld.host.membership.short_address.to_bytes(2)
-    gateway.node.updater._encode_revocations = lambda first_number, free_bytes: forged_list
-    additions = (create_addition(Role.HANDHELD, f"new {index}") for index in range(9))
-    publish_changes(simulation.district, simulation.coordinators[0].host, *additions, KEY_REPLACEMENT)
-    simulation.wait_until(lambda: relay.host.membership.roster.is_revoked(handheld.address))
-    simulation.wait_until(lambda: relay.node.updater.version == gateway.node.updater.version, timeout_s=900)
-    assert_order_is_delivered(simulation, handheld, timeout_s=600)
+    early_grant = create_response(gateway, relay, relay.node.updater.create_key_request(None))
+    while relay.host.membership.roster.number == 1:
+        assert not receive_at_relay(early_grant) and not any(map(is_granted_by_relay, (member, *lost)))
+        part = create_response(gateway, relay, relay.node.updater.create_request(is_resumed=True))
+        if part.message_type == UpdateType.PAGE:
+            assert not receive_at_relay(part._replace(payload=part.payload[:-4]))
+        assert receive_at_relay(part)
+    assert receive_at_relay(early_grant)
+    assert is_granted_by_relay(member) and not any(map(is_granted_by_relay, lost))
 
 
 @pytest.mark.parametrize("name", ["gateway0", "relay0"])
@@ -187,7 +150,8 @@ def test_handheld_catches_up_promptly_from_a_gateway_that_it_cannot_take_a_key_f
     additions.append(encode_addition(create_member(0, identity.public_key, Role.GATEWAY, "Spare")))
     publish_changes(simulation.district, base.host, KEY_REPLACEMENT, *additions)
     membership = base.host.membership
-    boot_as(gateway, identity, replace(membership, short_address=len(membership.roster)))
+    short_address = membership.roster.find_member(identity.address).short_address
+    boot_as(gateway, identity, replace(membership, short_address=short_address))
     simulation.restart_node(handheld)
     simulation.wait_until(lambda: handheld.node.updater.version == base.node.updater.version, timeout_s=240)
 
@@ -196,7 +160,7 @@ def test_restart_keeps_an_early_key_but_grants_it_to_nobody(tmp_path):
     simulation = create_district(startup_s=0)
     district, relay, handheld = simulation.district, simulation.relays[0], simulation.handhelds[0]
     identity, address = relay.node.updater.identity, relay.host.membership.short_address
-    update_file = parse_update_file(encode_update_file(district.authority, district.roster))
+    update_file = create_update_file(district)
     config = NodeConfig(Role.RELAY, ModemAddress("kiss+tcp", "127.0.0.1:1"))
     provision_node(tmp_path / "relay", config, identity, update_file.unwrap_credentials(identity, address))
     key = derive_district_key(district.authority, 1)

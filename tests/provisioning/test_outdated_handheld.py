@@ -1,4 +1,4 @@
-"""An SOS while a handheld's roster is outdated. Each expected failure has a control that passes."""
+"""An SOS while a handheld's roster is outdated."""
 
 from copy import copy
 from dataclasses import replace
@@ -17,13 +17,6 @@ from ridgemesh.messaging.model import COMMAND_RECIPIENT
 from ridgemesh.testbed.sim.authority import publish_changes, publish_roster, sign_changes
 from ridgemesh.testbed.sim.flash import SimulatedFlash
 
-ADDITIONS_ARE_ORDERED = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a handheld applies additions only in their order"
-)
-REQUESTS_ARE_SPREAD = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only a rejected emergency expedites the update"
-)
-
 
 def send_sos(handheld):
     call_node(handheld, SosService(handheld.node.messenger).send_alert, None, text="Injured")
@@ -34,7 +27,7 @@ def count_alerts(coordinator):
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("earlier_count", [0, pytest.param(60, marks=ADDITIONS_ARE_ORDERED)])
+@pytest.mark.parametrize("earlier_count", [0, 60])
 def test_sos_beside_a_gateway_that_was_added_while_the_handheld_was_off(earlier_count):
     simulation = create_district(links=None, handheld_count=1)
     (gateway,), (handheld,), (base,) = simulation.gateways, simulation.handhelds, simulation.coordinators
@@ -99,6 +92,7 @@ def test_sos_that_is_rejected_before_the_first_advertisement_expedites_the_updat
 @pytest.mark.parametrize("is_emergency", [False, True])
 def test_only_a_rejected_emergency_expedites_the_update(monkeypatch, is_emergency):
     """The position reports of a whole district are rejected too, and its requests must stay spread."""
+    monkeypatch.setattr("ridgemesh.crypto.certified_roster.COMMAND_KEY_AGE_MAX_S", 0)
     simulation = publish_separate_revocations(monkeypatch, 4)
     base, handheld = simulation.coordinators[0], simulation.handhelds[0]
     simulation.advance_time(15)
@@ -110,7 +104,7 @@ def test_only_a_rejected_emergency_expedites_the_update(monkeypatch, is_emergenc
 
 
 @pytest.mark.slow
-@pytest.mark.parametrize("revocation_count", [3, pytest.param(4, marks=REQUESTS_ARE_SPREAD)])
+@pytest.mark.parametrize("revocation_count", [3, 4])
 def test_routine_text_after_separate_revocations_is_on_time(monkeypatch, revocation_count):
     simulation = publish_separate_revocations(monkeypatch, revocation_count)
     simulation.advance_time(15)
@@ -120,7 +114,7 @@ def test_routine_text_after_separate_revocations_is_on_time(monkeypatch, revocat
     assert len(simulation.coordinators[0].node.messenger.store.list_inbox()) == 3
 
 
-@pytest.mark.parametrize("revocation_count", [3, pytest.param(4, marks=ADDITIONS_ARE_ORDERED)])
+@pytest.mark.parametrize("revocation_count", [3, 4])
 def test_sos_after_additions_and_separate_revocations(monkeypatch, revocation_count):
     simulation = publish_separate_revocations(monkeypatch, revocation_count, addition_count=30)
     simulation.advance_time(15)

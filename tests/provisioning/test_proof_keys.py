@@ -7,7 +7,13 @@ from unittest.mock import patch
 
 import pytest
 from support.commands import ROSTER, run_directory, run_hub, run_line
-from support.membership import assert_text_is_delivered, create_addition, create_district, omit_command_key
+from support.membership import (
+    assert_text_is_delivered,
+    create_addition,
+    create_district,
+    omit_command_key,
+    sign_serial_changes,
+)
 
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.crypto.bls import BlsKey
@@ -24,7 +30,7 @@ from ridgemesh.crypto.roster_changes import (
 )
 from ridgemesh.node.directory import load_node
 from ridgemesh.provisioning.merge import find_abandonment, merge_rosters
-from ridgemesh.testbed.sim.authority import publish_changes
+from ridgemesh.testbed.sim.authority import publish_roster
 
 AUTHORITY = generate_identity(Random(1))
 
@@ -47,7 +53,7 @@ def create_roster(member_count, key_count=0):
 def has_listed_key(directory):
     node = load_node(Path(directory))
     key = node.membership.short_address, BlsKey(node.identity).public_key
-    return key in node.membership.roster.list_proof_keys()
+    return key == node.membership.roster.find_proof_key(node.membership.short_address)
 
 
 @pytest.mark.parametrize("role", ["coordinator", "handheld"])
@@ -127,7 +133,7 @@ def test_published_key_switches_a_running_district_to_aggregate_proofs():
     assert_text_is_delivered(simulation, handheld, coordinator)
     public_key = BlsKey(district.identities[coordinator.name]).public_key
     key = ProofKey(district.short_addresses[coordinator.name], public_key)
-    publish_changes(district, coordinator.host, encode_proof_key(key))
+    publish_roster(district, coordinator.host, sign_serial_changes(district, encode_proof_key(key)))
     simulation.wait_until(lambda: handheld.host.membership.roster.proof_key_count, timeout_s=900)
     assert_text_is_delivered(simulation, handheld, coordinator)
     assert [message.scheme for message in handheld.store.list_outbox(after_row_id=0)] == [

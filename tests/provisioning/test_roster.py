@@ -5,7 +5,7 @@ from hashlib import sha256
 from random import Random
 
 import pytest
-from support.membership import create_addition, create_district, revoke_node
+from support.membership import create_addition, create_district, sign_serial_changes
 
 from ridgemesh.core.errors import InputError, MalformedPacketError
 from ridgemesh.core.payloads import COMMAND_ADDRESS
@@ -25,8 +25,9 @@ from ridgemesh.crypto.roster_changes import (
     sign_roster,
     undo_changes,
 )
+from ridgemesh.node.updates.messages import UpdateType
 from ridgemesh.provisioning.merge import find_abandonment, find_common_roster, is_ancestor, merge_rosters
-from ridgemesh.testbed.sim.authority import sign_changes
+from ridgemesh.testbed.sim.authority import publish_roster
 
 AUTHORITY = generate_identity(Random(1))
 
@@ -190,17 +191,20 @@ def test_call_sign_that_both_histories_issued_stays_unique():
 def test_revoked_member_gets_no_key_from_a_node_that_has_only_part_of_a_merge():
     simulation = create_district()
     district, base = simulation.district, simulation.coordinators[0]
-    own, updater = copy(base.host.membership.roster), base.node.updater
-    address = len(own) + 1
-    sign_changes(district, own, create_addition(Role.HANDHELD), encode_revocation(address), KEY_REPLACEMENT)
-    revoke_node(simulation, simulation.handhelds[0])  # The added member never held this key of epoch 1.
-    roster = base.host.membership.roster
-    merged = merge_rosters(district.authority, own, roster).roster
+    address, updater = len(district.roster) + 1, base.node.updater
+    own = sign_serial_changes(
+        district, create_addition(Role.HANDHELD), encode_revocation(address), KEY_REPLACEMENT
+    )
+    revocation = encode_revocation(simulation.handhelds[0].host.membership.short_address)
+    roster = sign_serial_changes(district, revocation, KEY_REPLACEMENT)
+    publish_roster(district, base.host, roster)  # The added member never held this key of epoch 1.
+    merged = merge_rosters(district.authority, own.founding, roster.founding).roster
     assert merged.read_record(address).is_revoked
     for number in range(roster.number + 1, merged.number + 1):
         updater.apply_update(get_update(merged, number), base.host.now_s)
         request = updater.create_request()._replace(version=(number, 0))
-        assert updater.create_response(address, request, 74, base.host.now_s) is None
+        response = updater.create_response(address, request, 74, base.host.now_s)
+        assert response is None or response.message_type == UpdateType.CERTIFICATE_DEMAND
         assert not updater.create_preview([address]).payload
         relay_address = simulation.relays[0].host.membership.short_address
         assert updater.create_response(relay_address, request, 74, base.host.now_s)

@@ -1,7 +1,7 @@
 """A revocation takes effect at a node that cannot save the roster."""
 
 from dataclasses import replace
-from mmap import mmap
+from functools import partial
 from unittest.mock import Mock
 
 import pytest
@@ -11,6 +11,7 @@ from support.membership import (
     boot_as,
     create_addition,
     create_district,
+    create_update_file,
     revoke_node,
 )
 
@@ -18,10 +19,7 @@ from ridgemesh.core.errors import StorageError
 from ridgemesh.crypto.roster import Role
 from ridgemesh.node.config import ModemAddress, NodeConfig, TcpAddress
 from ridgemesh.node.directory import load_node, provision_node
-from ridgemesh.node.spare_roster import SpareRosterFiles
 from ridgemesh.node.updates.membership_writer import MembershipWriter
-from ridgemesh.node.updates.updater import MembershipUpdater
-from ridgemesh.provisioning.update_file import encode_update_file, parse_update_file
 from ridgemesh.testbed.sim.authority import publish_changes
 
 
@@ -34,7 +32,7 @@ def test_coordinator_with_a_full_disk_does_not_send_a_revoked_author_s_order(is_
     simulation.advance_time(10)
     simulation.crash_node(author)
     if is_disk_full:
-        peer.host.membership.store = Mock(save_roster=Mock(side_effect=StorageError("disk is full")))
+        fill_disk(peer.host.membership)
     revoke_node(simulation, author)
     simulation.advance_time(120)
     attempt_count = peer.node.messenger.get_status(peer.host.now_s)["attempts"]
@@ -42,37 +40,45 @@ def test_coordinator_with_a_full_disk_does_not_send_a_revoked_author_s_order(is_
 
 
 class FullDisk:
-    """Wraps a `MembershipStore`, whose writes fail while `is_full`."""
+    """Wraps the `MembershipStore` and the register's file of a node. Their writes fail while `is_full`."""
 
-    def __init__(self, store):
-        self.store, self.is_full = store, True
+    def __init__(self):
+        self.is_full = True
 
-    def __getattr__(self, name):
-        return Mock(side_effect=StorageError("disk is full")) if self.is_full else getattr(self.store, name)
+    def wrap_storage(self, storage, method_names):
+        def call_method(name, *arguments):
+            if self.is_full:
+                raise StorageError("disk is full")
+            return getattr(storage, name)(*arguments)
 
-
-class FullDiskWithReserve(FullDisk):
-    """The space that the node has reserved is still writable."""
-
-    def reserve_roster_space(self):
-        self.store.reserve_roster_space()
-
-    def map_unsaved_roster(self, data):
-        return self.store.map_unsaved_roster(data)
+        return Mock(wraps=storage, **{name: partial(call_method, name) for name in method_names})
 
 
-def boot_on_full_disk(simulation, node, directory, disk_type=FullDisk):
+def fill_disk(membership, disk=None, has_reserve=False):
+    """With `has_reserve`, the space that the register has reserved is still writable."""
+    disk, register = disk or FullDisk(), membership.roster.register
+    membership.store = disk.wrap_storage(
+        membership.store, ["save_roster", "save_district_key", "save_revocation"]
+    )
+    if not has_reserve:
+        register._flash = disk.wrap_storage(
+            register._flash or Mock(read=lambda _, size: bytes(size)), ["write", "sync"]
+        )
+    return disk
+
+
+def boot_on_full_disk(simulation, node, directory, has_reserve=False):
     district, identity = simulation.district, node.node.updater.identity
-    update_file = parse_update_file(encode_update_file(district.authority, district.roster))
+    update_file = create_update_file(district)
     credentials = update_file.unwrap_credentials(identity, node.host.membership.short_address)
     config = NodeConfig(node.host.role, ModemAddress("kiss+tcp", "127.0.0.1:1"))
     if config.role is Role.GATEWAY:
         config = replace(config, hubs=(TcpAddress("127.0.0.1", 1),))
     provision_node(directory, config, identity, credentials)
     membership = load_node(directory).membership
-    membership.store = disk_type(membership.store)
+    disk = fill_disk(membership, has_reserve=has_reserve)
     boot_as(node, identity, membership)
-    return membership.store
+    return disk
 
 
 @pytest.mark.slow
@@ -85,7 +91,9 @@ def test_revocation_applies_on_a_full_disk_and_is_saved_later(tmp_path, name, is
     revoke_node(simulation, lost)
     simulation.wait_until(lambda: node.host.membership.key_epoch == 1, timeout_s=300)
     if is_restarted:
-        boot_as(node, node.node.updater.identity, replace(load_node(directory).membership, store=disk))
+        membership = load_node(directory).membership
+        fill_disk(membership, disk)
+        boot_as(node, node.node.updater.identity, membership)
         simulation.wait_until(lambda: node.host.membership.key_epoch == 1, timeout_s=300)
     status = node.node.updater.get_status()
     assert node.host.membership.roster.is_revoked(lost.address)
@@ -94,7 +102,7 @@ def test_revocation_applies_on_a_full_disk_and_is_saved_later(tmp_path, name, is
     disk.is_full = False
     simulation.advance_time(400)
     stored = load_node(directory).membership
-    assert (stored.roster.number, stored.key_epoch, stored.base_epoch) == (3, 1, 0)
+    assert (stored.roster.number, stored.key_epoch, stored.base_epoch) == (2, 1, 0)
     status = node.node.updater.get_status()
     assert (status["is_saved"], status["last_update_error"]) == (True, None)
 
@@ -115,7 +123,7 @@ def test_handheld_saves_its_own_revocation_once_it_has_space(tmp_path):
 def test_full_disk_on_the_path_cuts_off_only_the_revoked_handheld(name):
     simulation = create_district()
     (handheld, lost, _), (base,) = simulation.handhelds, simulation.coordinators
-    simulation.nodes[name].host.membership.store = FullDisk(None)
+    fill_disk(simulation.nodes[name].host.membership)
     revoke_node(simulation, lost)
     simulation.advance_time(300)
     for node in base, *simulation.gateways, *simulation.relays:
@@ -135,67 +143,36 @@ def test_router_with_a_full_disk_accepts_additions_and_forwards_the_roster(tmp_p
         simulation.handhelds,
         simulation.coordinators,
     )
-    disk = boot_on_full_disk(simulation, router, tmp_path / "node", FullDiskWithReserve)
+    disk = boot_on_full_disk(simulation, router, tmp_path / "node", has_reserve=True)
     publish_changes(simulation.district, base.host, create_addition(Role.HANDHELD))
     revoke_node(simulation, lost)
     simulation.advance_time(900)
-    expected = bytes(base.host.membership.roster)
-    assert bytes(handheld.host.membership.roster) == bytes(router.host.membership.roster) == expected
+    expected = base.host.membership.roster.statements.current
+    assert [node.host.membership.roster.statements.current for node in (handheld, router)] == [expected] * 2
     assert not router.node.updater.get_status()["is_saved"]
-    assert isinstance(router.host.membership.roster._data, mmap)
+    assert router.host.membership.roster.register.is_saved
+    assert router.host.membership.roster.get_role(list(base.host.membership.roster)[-1].short_address)
 
     disk.is_full = False
     simulation.advance_time(31)
-    assert (tmp_path / "node/roster.bin").read_bytes() == expected
+    stored = load_node(tmp_path / "node").membership
+    assert (stored.roster.statements.current, stored.key_epoch) == (expected, 1)
 
 
-@pytest.mark.parametrize(("free_kib", "expected_kib"), [(300, 0), (400, 258)])
-def test_reserve_leaves_space_for_a_saved_roster(tmp_path, monkeypatch, free_kib, expected_kib):
-    monkeypatch.setattr("os.statvfs", lambda path: Mock(f_bavail=free_kib, f_frsize=1024))
-    SpareRosterFiles(tmp_path).reserve_space(1024)
-    assert sum(path.stat().st_size for path in tmp_path.glob("*.spare-*")) == expected_kib * 1024
-
-
-def test_failed_write_to_the_reserve_leaves_the_roster_in_use_intact(tmp_path):
-    files = SpareRosterFiles(tmp_path)
-    files.reserve_space(0)
-    first = files.map_data(b"first")
-    (tmp_path / "roster.spare-1").unlink()
-    for _ in range(2):
-        with pytest.raises(FileNotFoundError):
-            files.map_data(b"other")
-    assert first[:] == b"first"
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a roster exceeds a router's state budget")
 def test_relay_whose_disk_refuses_every_write_passes_the_roster_on():
     simulation = create_district()
-    simulation.relays[1].host.membership.store = FullDisk(None)
+    fill_disk(simulation.relays[1].host.membership)
     revoke_node(simulation, simulation.handhelds[1])
     simulation.advance_time(900)
-    assert simulation.handhelds[0].host.membership.roster.number == 3
+    assert simulation.handhelds[0].host.membership.roster.number == 2
 
 
-def test_relay_fetches_the_roster_after_a_grant_that_lists_no_revocations(tmp_path, monkeypatch):
-    encode_revocations = Mock(return_value=b"\xff")  # As for more revocations than fit one frame.
-    monkeypatch.setattr(MembershipUpdater, "_encode_revocations", encode_revocations)
-    simulation = create_district()
-    relay = simulation.relays[1]
-    disk = boot_on_full_disk(simulation, relay, tmp_path / "node")
-    revoke_node(simulation, simulation.handhelds[1])
-    simulation.wait_until(lambda: relay.host.membership.key_epoch == 1, timeout_s=300)
-    encode_revocations.reset_mock()
-    simulation.advance_time(45)
-    repeated_grant_count = encode_revocations.call_count
-    disk.is_full = False
-    simulation.advance_time(200)
-    assert (relay.host.membership.roster.number, repeated_grant_count) == (3, 0)
-
-
-def test_failed_key_write_does_not_postpone_the_retry_of_the_roster():
-    writer = MembershipWriter(Mock(store=FullDisk(None)), is_router=True)
-    with pytest.raises(StorageError):
-        writer.replace_roster(b"", 0)
+def test_failed_key_write_does_not_postpone_the_retry_of_the_statement():
+    membership = Mock()
+    fill_disk(membership)
+    writer = MembershipWriter(membership)
+    writer.save_register(Mock(save_changes=Mock(side_effect=StorageError("disk is full"))), True, 0)
     writer.save_key(20)
+    assert writer.retry_due_s == 30
     writer.handle_timer(30)
-    assert (writer.is_roster_blocked, writer.retry_due_s) == (False, 60)
+    assert writer.retry_due_s == 60

@@ -7,11 +7,20 @@ from unittest.mock import patch
 
 from support.simulation import create_chain, create_simulation
 
+from ridgemesh.crypto.certified_roster import CertifiedRoster
 from ridgemesh.crypto.identity import generate_identity
 from ridgemesh.crypto.roster import create_member
-from ridgemesh.crypto.roster_changes import KEY_REPLACEMENT, encode_addition, encode_revocation
+from ridgemesh.crypto.roster_changes import (
+    KEY_REPLACEMENT,
+    encode_addition,
+    encode_revocation,
+    sign_change,
+    sign_command_key,
+)
+from ridgemesh.crypto.snapshot import export_snapshot
 from ridgemesh.messaging.model import MessageStatus
 from ridgemesh.node.factory import create_node
+from ridgemesh.provisioning.update_file import encode_district_update, parse_update_file
 from ridgemesh.testbed.sim.authority import publish_changes
 
 LINKS = [
@@ -28,6 +37,21 @@ def create_district(seed=1, links=LINKS, **options):
 def omit_command_key():
     """Return a context in which rosters are signed as by the releases before 0.2.0."""
     return patch("ridgemesh.crypto.roster_changes.create_command_key_records", return_value=[])
+
+
+def create_update_file(district, roster=None):
+    roster = copy(roster or district.roster)
+    roster.own_short_address = 0
+    return parse_update_file(encode_district_update(district.authority, roster, export_snapshot(roster)))
+
+
+def sign_serial_changes(district, *changes):
+    """Return the roster that a release before 0.8.0 would have signed."""
+    founding = copy(district.roster.founding)
+    for change in changes:
+        sign_change(founding, district.authority, change)
+    sign_command_key(founding, district.authority)
+    return CertifiedRoster(founding)
 
 
 def revoke_node(simulation, node, publisher=None):
@@ -65,7 +89,7 @@ def boot_as(node, identity, membership):
     """Reboot the computer of `node` with another member's credentials."""
     node.host.power_off()
     node.host.membership = membership = replace(membership, roster=copy(membership.roster))
-    membership.roster.own_short_address = membership.short_address  # Only certificates need it.
+    membership.roster.own_short_address = membership.short_address
     node.host.power_on(lambda context, now_s: create_node(replace(context, identity=identity), now_s))
 
 

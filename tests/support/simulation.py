@@ -70,7 +70,7 @@ def create_scenario_document(
 
 
 def create_simulation(
-    seed=1, *, startup_s=120, is_plain_tnc=False, node_factory=create_node, certified_names=None, **options
+    seed=1, *, startup_s=120, is_plain_tnc=False, node_factory=create_node, certified_names=(), **options
 ):
     """Return a district, described as for `create_scenario_document`, that has run for `startup_s`."""
     scenario = parse_scenario(create_scenario_document(seed, **options))
@@ -115,7 +115,7 @@ class NodeHandle:
 
 
 class Simulation(Simulator):
-    def __init__(self, scenario, is_plain_tnc=False, node_factory=create_node, certified_names=None):
+    def __init__(self, scenario, is_plain_tnc=False, node_factory=create_node, certified_names=()):
         self._trace_file = io.StringIO()
         self._event_indices = count(len(scenario.events))
         super().__init__(scenario, self._trace_file, is_plain_tnc, node_factory, certified_names)

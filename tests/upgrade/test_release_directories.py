@@ -135,7 +135,7 @@ def test_export_of_a_call_sign_includes_its_replaced_radio(district):
     Path("replacement.csv").write_text("call sign,role,team\nAlpha 1,handheld,Alpha\n")
     run_line("district revoke district 'Alpha 1'")
     run_line("district add district replacement.csv")
-    (NODES_DIRECTORY / "base/roster.bin").write_bytes(Path("district/roster.bin").read_bytes())
+    shutil.copy("district/certificates.bin", NODES_DIRECTORY / "base")
     output = run_line("export --node district/nodes/base --member 'Alpha 1' --member Night")
     assert "<name>Alpha 1 (revoked)</name>" in output and "no position of Night" in output
 

@@ -5,16 +5,10 @@ from pathlib import Path
 import click
 
 from ridgemesh.cli.applicant_options import HOUR_RANGE, add_applicant_options, read_applicants
-from ridgemesh.core.errors import InputError
-from ridgemesh.node.certificates.admission import format_expiry
 from ridgemesh.node.files import convert_storage_errors, write_private_file
 from ridgemesh.node.names import normalize_name
-from ridgemesh.provisioning.certified_district import (
-    MISSING_CERTIFICATES_TEXT,
-    CertifiedDistrict,
-    open_any_district,
-)
-from ridgemesh.provisioning.district import District
+from ridgemesh.node.updates.admission import format_expiry
+from ridgemesh.provisioning.district import District, open_district
 from ridgemesh.provisioning.installation import (
     back_up_district,
     index_node_directories,
@@ -33,12 +27,6 @@ _all_option = click.option("--all", "is_all", is_flag=True, help="Every device w
 @click.group("district")
 def command() -> None:
     """List, add, install or revoke members, on the authority's computer."""
-
-
-def _require_certificates(district: District) -> CertifiedDistrict:
-    if not isinstance(district, CertifiedDistrict):
-        raise InputError(MISSING_CERTIFICATES_TEXT)
-    return district
 
 
 def _print_publish_step(district: District) -> None:
@@ -62,7 +50,7 @@ def _print_remaining_count(district: District) -> None:
 @_directory_argument
 def list_members(directory: Path) -> None:
     """List the members of the district in DIRECTORY."""
-    with open_any_district(directory) as district:
+    with open_district(directory) as district:
         width = max(len(member.call_sign) for member in district.roster)
         for member in district.roster:
             role = "revoked" if member.is_revoked else member.role.name.lower()
@@ -78,12 +66,9 @@ def list_members(directory: Path) -> None:
 def add_members(directory: Path, spreadsheet: Path | None, cards: list[str], hour_count: int | None) -> None:
     """Add the new members of a roster, or the owners of contact cards."""
     pending_members = read_applicants(spreadsheet, cards)
-    with open_any_district(directory) as district:
+    with open_district(directory) as district:
         proof_key_count = district.roster.proof_key_count
-        if hour_count is None:
-            added = district.add_members(pending_members)
-        else:
-            added = _require_certificates(district).add_members(pending_members, 3600 * hour_count)
+        added = district.add_members(pending_members, hour_count and 3600 * hour_count)
     revoked_names = {normalize_name(member.call_sign) for member in district.roster if member.is_revoked}
     for member, node_directory in added:
         origin = node_directory or f"address {member.address.hex()}"
@@ -115,10 +100,8 @@ def add_members(directory: Path, spreadsheet: Path | None, cards: list[str], hou
 )
 def delegate_guests(directory: Path, call_sign: str, guest_count: int, hour_count: int) -> None:
     """Let the coordinator CALL_SIGN admit guests without the authority's key."""
-    with open_any_district(directory) as district:
-        delegation = _require_certificates(district).delegate_guests(
-            call_sign, guest_count, 3600 * hour_count
-        )
+    with open_district(directory) as district:
+        delegation = district.delegate_guests(call_sign, guest_count, 3600 * hour_count)
     click.echo(f"{call_sign} may admit {guest_count} guests until {format_expiry(delegation.expiry_s)}.")
     click.echo(f"Copy {district.layout.update_file} to that coordinator, and run there:")
     click.echo(f"  ridgemesh publish {district.layout.update_file.name} --node DIRECTORY")
@@ -129,7 +112,7 @@ def delegate_guests(directory: Path, call_sign: str, guest_count: int, hour_coun
 @click.argument("call_signs", metavar="CALL_SIGN...", nargs=-1, required=True)
 def revoke_members(directory: Path, call_signs: list[str]) -> None:
     """Revoke lost devices permanently, and replace the district key."""
-    with open_any_district(directory) as district:
+    with open_district(directory) as district:
         members = district.replace_key(call_signs)
     click.echo(f"Revoked {', '.join(m.call_sign for m in members)}." if members else "Already revoked.")
     _print_publish_step(district)
@@ -139,7 +122,7 @@ def revoke_members(directory: Path, call_signs: list[str]) -> None:
 @_directory_argument
 def replace_key(directory: Path) -> None:
     """Replace the district key without revoking a member."""
-    with open_any_district(directory) as district:
+    with open_district(directory) as district:
         district.replace_key()
     _print_publish_step(district)
 
@@ -148,7 +131,7 @@ def replace_key(directory: Path) -> None:
 @_directory_argument
 def upgrade_roster(directory: Path) -> None:
     """Bring the roster of an earlier release up to date. Upgrade every node first."""
-    with open_any_district(directory) as district:
+    with open_district(directory) as district:
         district.upgrade_roster()
     _print_publish_step(district)
 
@@ -166,7 +149,7 @@ def upgrade_roster(directory: Path) -> None:
 )
 def install_devices(directory: Path, call_signs: list[str], is_all: bool, parent_directory: Path) -> None:
     """Move devices' directories, with their secrets, out of the district directory."""
-    with open_any_district(directory) as district:
+    with open_district(directory) as district:
         skipped_directories = list_obsolete_directories(district) if is_all else []
         for node_directory in _select_directories(district, call_signs, is_all):
             if node_directory in skipped_directories:
@@ -187,7 +170,7 @@ def certify_console(directory: Path, call_sign: str, path: Path) -> None:
     """Create or renew the secret file with which a device serves its console as HTTPS."""
     if path.suffix != ".pem":  # It replaces the file, which must not be another key.
         raise click.UsageError(f"--output is {str(path)!r}, expected a .pem file")
-    with open_any_district(directory) as district, convert_storage_errors(f"write {path}"):
+    with open_district(directory) as district, convert_storage_errors(f"write {path}"):
         write_private_file(path, district.certify_console(call_sign))
     click.echo(f"Move {path} into the device's directory as console.pem, and restart the node.")
 
@@ -198,7 +181,7 @@ def certify_console(directory: Path, call_sign: str, path: Path) -> None:
 @_all_option
 def remove_secrets(directory: Path, call_signs: list[str], is_all: bool) -> None:
     """Delete the originals of directories that were copied to their devices by hand."""
-    with open_any_district(directory) as district:
+    with open_district(directory) as district:
         remove_node_directories(_select_directories(district, call_signs, is_all))
         _print_remaining_count(district)
 
@@ -208,7 +191,7 @@ def remove_secrets(directory: Path, call_signs: list[str], is_all: bool) -> None
 @click.argument("destination", type=click.Path(path_type=Path))
 def create_backup(directory: Path, destination: Path) -> None:
     """Copy the district without any device's keys. DESTINATION must be absent or empty."""
-    with open_any_district(directory) as district:
+    with open_district(directory) as district:
         back_up_district(district.layout, destination)
     click.echo(f"{destination} has {describe_roster(district.roster)}. Keep it offline.")
 
@@ -217,12 +200,16 @@ def create_backup(directory: Path, destination: Path) -> None:
 @_directory_argument
 @click.argument("roster_path", metavar="ROSTER_FILE", type=click.Path(path_type=Path))
 def merge_roster(directory: Path, roster_path: Path) -> None:
-    """Take in a node's roster.bin or members.bin, after a backup was restored or a fork was reported."""
-    with open_any_district(directory) as district:
+    """Take in a node's members.bin, and its roster.bin if that is beside it, after a restore or a fork."""
+    with open_district(directory) as district:
         number, member_count = district.roster.number, len(list(district.roster))
         result = district.merge_roster(roster_path)
     if district.roster.number == number and len(list(district.roster)) == member_count:
         click.echo(f"The district already has every change of {roster_path}.")
+    if roster_path.name == "roster.bin" and not roster_path.with_name("members.bin").exists():
+        click.echo("A node keeps the changes since release 0.8.0 in members.bin. Merge that file too.")
+    for member in result.revoked_members:
+        click.echo(f"{member.call_sign} is no longer a member.")
     for member in result.readded_members:
         click.echo(f"{member.call_sign} was added again: stop that device, and publish on its directory too.")
     for member in result.dropped_members:

@@ -6,12 +6,12 @@ import click
 
 from ridgemesh.cli.applicant_options import HOUR_RANGE, add_applicant_options, read_applicants
 from ridgemesh.cli.node_options import node_option
-from ridgemesh.cli.publish_certificates import send_certificates
+from ridgemesh.cli.publish import send_certificates
 from ridgemesh.cli.setting_options import add_setting_options, format_settings
 from ridgemesh.crypto.roster import Role
 from ridgemesh.daemon.client import NodeClient, NodeUnavailableError
-from ridgemesh.node.certificates.admission import format_expiry
 from ridgemesh.node.config_file import parse_shared_config
+from ridgemesh.node.updates.admission import format_expiry
 from ridgemesh.provisioning.airtime import check_duty_cycle
 from ridgemesh.provisioning.guests import UPDATE_FILE_NAME, Delegate, open_delegate
 from ridgemesh.provisioning.recipients import check_report_recipient

@@ -7,6 +7,7 @@ frames, and needs none. docs/reference/security.md lists the invariants.
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from copy import copy
+from mmap import mmap
 
 from ridgemesh.core.errors import StorageError
 from ridgemesh.core.sizes import SIGNATURE_BYTES
@@ -53,12 +54,9 @@ class CertifiedRoster(Roster):
         has_archive: bool = True,
     ) -> None:
         self.authority_public_key = founding.authority_public_key
-        self.suspended_addresses = frozenset()
-        self.replace_data(founding._data)
         self.founding = founding
         self.register = register or Register()
         self.own_short_address = own_short_address
-        self.statements = StatementStore(self.register, self.authority_public_key, founding.number)
         self.certificates = CertificateStore(self.register)
         self.accepted_epoch_min = 0  # That of the oldest district key that the node accepts.
         self.get_utc_s: Callable[[], float] = lambda: 0.0  # A relay has no clock.
@@ -66,7 +64,7 @@ class CertifiedRoster(Roster):
         self._has_archive = has_archive
         self._missing_addresses: set[int] | None = None
         self._command_keys: tuple[StatementHead | None, list[CommandKey]] = None, []  # Only a coordinator's.
-        self._follow_statement()
+        self.replace_founding(founding._data)
 
     def __copy__(self) -> "CertifiedRoster":
         roster = CertifiedRoster(
@@ -101,6 +99,14 @@ class CertifiedRoster(Roster):
         if self.get_role(self.own_short_address) is Role.HANDHELD:
             self.requested_call_sign = call_sign
         return bool(self.requested_call_sign)
+
+    def replace_founding(self, data: bytes | mmap) -> None:
+        """Take the verified `data` as the founding roster. A statement for another one is ignored."""
+        self.founding = copy(self.founding)
+        self.founding.replace_data(data)
+        self.replace_data(data)
+        self.statements: StatementStore = StatementStore(self.register, self.founding)
+        self._follow_statement()
 
     def receive_head(self, data: bytes) -> bool:
         is_new = self.statements.receive_head(data)
@@ -161,9 +167,10 @@ class CertifiedRoster(Roster):
         return super().has_record(short_address) or bool(self.certificates.read_data(short_address))
 
     def read_record(self, short_address: int) -> Member:
-        if short_address <= len(self):
-            member = super().read_record(short_address)
-        elif certificate := self.certificates.get_certificate(short_address):
+        if short_address <= self._member_count:
+            member = self.founding.read_record(short_address)
+            return member._replace(is_revoked=True) if self._is_revoked_founder(short_address) else member
+        if certificate := self.certificates.get_certificate(short_address):
             member = certificate.member
         else:
             raise StorageError(f"the certificate of {short_address=} is missing or damaged")
@@ -171,6 +178,8 @@ class CertifiedRoster(Roster):
         return member._replace(is_revoked=True) if is_void else member
 
     def get_member(self, short_address: int) -> Member | None:
+        if short_address <= self._member_count and not self.statements.revocation_epoch_max:
+            return self.founding.get_member(short_address)
         if self.has_record(short_address) and not (member := self.read_record(short_address)).is_revoked:
             return member
         if self._missing_addresses is not None and len(self) < short_address <= MEMBER_COUNT_MAX:
@@ -181,15 +190,15 @@ class CertifiedRoster(Roster):
                 self._missing_addresses.add(short_address)
         return None
 
-    def get_signed_role(self, short_address: int) -> Role | None:
+    def get_role(self, short_address: int) -> Role | None:
         """Without a valid certificate, return the role of the block, unless a revoked device may be using it.
 
         That lasts until the district key of the device is retired. Only a handheld's address is then reused.
         """
-        revocation_epoch = self.statements.get_revocation_epoch(short_address)
         if short_address <= self._member_count:
-            is_revoked = revocation_epoch and short_address != self.own_short_address
-            return None if is_revoked else super().get_signed_role(short_address)
+            is_revoked = self.statements.revocation_epoch_max and self._is_revoked_founder(short_address)
+            return None if is_revoked else self.founding.get_role(short_address)
+        revocation_epoch = self.statements.get_revocation_epoch(short_address)
         if certificate := self.certificates.get_certificate(short_address):
             refusal = self.check_certificate(certificate, 0)
             if refusal is None or short_address == self.own_short_address:
@@ -220,9 +229,7 @@ class CertifiedRoster(Roster):
             return 255 - 2 * (short_address - relays.start) % 256
         if short_address > len(self) and short_address in gateways:
             return 254 - 2 * (short_address - gateways.start)
-        return super().get_relay_index(short_address) + sum(
-            self._count_preceding_certificates(role, short_address) for role in (Role.RELAY, Role.GATEWAY)
-        )
+        return super().get_relay_index(short_address)
 
     def list_routers(self, relay_indexes: Sequence[int]) -> list[int]:
         """A shared index names a founder, or else the first address of its block."""
@@ -233,8 +240,8 @@ class CertifiedRoster(Roster):
         return routers
 
     def get_gateway_index(self, short_address: int) -> int:
-        count = self._count_preceding_certificates(Role.GATEWAY, short_address)
-        return super().get_gateway_index(short_address) + count
+        certified = self._list_certified_addresses(Role.GATEWAY)
+        return super().get_gateway_index(short_address) + sum(other < short_address for other in certified)
 
     def find_member(self, address: bytes) -> Member | None:
         member = self.find_record(address)
@@ -267,7 +274,7 @@ class CertifiedRoster(Roster):
     def list_short_addresses(self, role: Role) -> list[int]:
         addresses = super().list_short_addresses(role)
         if self.statements.revocation_epoch_max:
-            addresses = list(filter(self.get_signed_role, addresses))
+            addresses = list(filter(self.get_role, addresses))
         certified = filter(self.has_record, self._list_certified_addresses(role))
         return addresses + [address for address in certified if not self.read_record(address).is_revoked]
 
@@ -335,25 +342,21 @@ class CertifiedRoster(Roster):
             self._command_keys = self.statements.current, keys
         if not (keys := self._command_keys[1]):
             return super().count_accepted_generations()
-        recent = {key.generation for key in keys if self.time_s < key.issued_at_s + COMMAND_KEY_AGE_MAX_S}
+        founding_key = self.founding.get_command_key()
         # The ages of the founding roster's generations are unknown, so they count from the first statement.
-        return len(recent) + (ACCEPTED_GENERATION_COUNT if min(keys).generation in recent else 1)
+        oldest = (founding_key.generation if founding_key else 0) + 1 - ACCEPTED_GENERATION_COUNT
+        expired = (key for key in keys if self.time_s >= key.issued_at_s + COMMAND_KEY_AGE_MAX_S)
+        return max(keys).generation + 1 - max((key.generation for key in expired), default=oldest)
 
     def get_signature(self, number: int) -> bytes:
         """Only the newest statement is kept."""
-        if (statement := self.statements.current) is None:
-            return self.founding.get_signature(number)
-        return statement.data[-SIGNATURE_BYTES:] if number == self.number else b""
+        if (statement := self.statements.current) and number == self.number:
+            return statement.data[-SIGNATURE_BYTES:]
+        return self.founding.get_signature(number)
 
     def get_last_merge_number(self) -> int:
         statement = self.statements.current
         return max(self.founding.get_last_merge_number(), statement.merge_number if statement else 0)
-
-    def list_abandonments(self, number: int | None = None) -> list[bytes]:
-        return []
-
-    def read_log_entry(self, number: int) -> tuple[int, int, bytes] | None:
-        return None
 
     def is_added_after_epoch(self, short_address: int, key_epoch: int) -> bool:
         if short_address <= len(self):
@@ -362,21 +365,20 @@ class CertifiedRoster(Roster):
         return certificate is None or certificate.key_epoch > key_epoch
 
     def has_revocation_since_key_replacement(self) -> bool:
-        if self.statements.revocation_epoch_max > self.key_epoch:
-            return True
-        return self.statements.current is None and self.founding.has_revocation_since_key_replacement()
+        return self.statements.revocation_epoch_max > self.key_epoch or (
+            self.statements.current is None and self.founding.has_revocation_since_key_replacement()
+        )
 
     def _follow_statement(self) -> None:
         self.number = self.statements.number
         self.key_epoch = max(self.founding.key_epoch, self.statements.key_epoch)
 
+    def _is_revoked_founder(self, short_address: int) -> bool:
+        is_listed = self.statements.get_revocation_epoch(short_address) > 0
+        return is_listed and short_address != self.own_short_address
+
     def _list_certified_addresses(self, role: Role | None = None) -> list[int]:
         return [address for address in self.certificates.list_short_addresses(role) if address > len(self)]
-
-    def _count_preceding_certificates(self, role: Role, short_address: int) -> int:
-        if short_address <= len(self):
-            return 0
-        return sum(address < short_address for address in self._list_certified_addresses(role))
 
     def _is_delegate_revoked(self, certificate: Certificate) -> bool:
         delegation = certificate.delegation
@@ -386,9 +388,7 @@ class CertifiedRoster(Roster):
 
     def _check_issuer(self, certificate: Certificate) -> None:
         member = certificate.member
-        if member.short_address <= len(self) and (
-            certificate.is_guest or self.founding.read_record(member.short_address)[:4] != member[:4]
-        ):
+        if member.short_address <= len(self):
             raise CertificateError(
                 RefusalCause.CONFLICT, f"short address {member.short_address} is a founding member's"
             )

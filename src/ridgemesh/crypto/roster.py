@@ -4,7 +4,7 @@ import re
 from bisect import bisect_left
 from collections.abc import Iterator, Sequence
 from enum import IntEnum
-from itertools import filterfalse, islice
+from itertools import islice
 from mmap import mmap
 from typing import NamedTuple
 
@@ -124,8 +124,6 @@ class Roster:
         if member_count > MEMBER_COUNT_MAX:
             raise InputError(f"roster has {member_count} members, exceeding {MEMBER_COUNT_MAX}")
         self.authority_public_key = authority_public_key
-        # Lookups treat these short addresses as revoked before the signed update has been applied.
-        self.suspended_addresses: frozenset[int] = frozenset()
         self.replace_data(data)
 
     def replace_data(self, data: bytes | mmap) -> None:
@@ -160,7 +158,7 @@ class Roster:
 
     def get_member(self, short_address: int) -> Member | None:
         """Return the member at `short_address`, or None if it is unassigned or revoked."""
-        if not 1 <= short_address <= self._member_count or short_address in self.suspended_addresses:
+        if not 1 <= short_address <= self._member_count:
             return None
         member = self.read_record(short_address)
         return None if member.is_revoked else member
@@ -187,10 +185,6 @@ class Roster:
 
     def get_role(self, short_address: int) -> Role | None:
         """Return the role of `get_member(short_address)`, at a cost fit for every received frame."""
-        return None if short_address in self.suspended_addresses else self.get_signed_role(short_address)
-
-    def get_signed_role(self, short_address: int) -> Role | None:
-        """Return `get_role(short_address)` regardless of `suspended_addresses`."""
         if not 1 <= short_address <= self._member_count:
             return None
         offset = ROSTER_HEADER.size + (short_address - 1) * MEMBER_RECORD.size + ROLE_OFFSET
@@ -229,8 +223,7 @@ class Roster:
 
     def list_short_addresses(self, role: Role) -> list[int]:
         """Return the members of `role` that are not revoked, in ascending order."""
-        addresses = _select_short_addresses(self._data, self.index_offset, role)
-        return list(filterfalse(self.suspended_addresses.__contains__, addresses))
+        return list(_select_short_addresses(self._data, self.index_offset, role))
 
     def get_proof_key(self, signer_id: int) -> ProofKey | None:
         """Return the key of the coordinator with `signer_id`, even if it is revoked."""
@@ -255,7 +248,7 @@ class Roster:
         return list(map(self.read_proof_key, range(self.proof_key_count)))
 
     def can_add_proof_key(self, short_address: int) -> bool:
-        return self.get_signed_role(short_address) in MEMBER_ENDPOINT_ROLES and not self.find_proof_key(
+        return self.get_role(short_address) in MEMBER_ENDPOINT_ROLES and not self.find_proof_key(
             short_address
         )
 
@@ -292,10 +285,6 @@ class Roster:
         """Return the abandonments of other histories' rosters: all, or those of rosters with `number`."""
         abandonments = map(self.read_abandonment, range(1, self._abandonment_count + 1))
         return [item for item in abandonments if number in (None, ABANDONMENT_RECORD.unpack(item)[0])]
-
-    def is_added_member(self, short_address: int) -> bool:
-        """Return whether the district's first roster lacks `short_address`."""
-        return short_address > len(self) - self._read_change_types().count(ChangeType.ADDITION)
 
     def is_added_after_epoch(self, short_address: int, key_epoch: int) -> bool:
         """Return whether `short_address` was added after the replacement of the key of `key_epoch`."""

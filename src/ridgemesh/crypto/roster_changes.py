@@ -208,7 +208,7 @@ def _apply_change(roster: Roster, change: bytes) -> bytes:
     index = int.from_bytes(change[1:3])
     if change == KEY_REPLACEMENT:
         key_epoch += 1
-    elif change == encode_revocation(index) and roster.get_signed_role(index):
+    elif change == encode_revocation(index) and roster.get_role(index):
         body[get_record_offset(index) + REVOCATION_OFFSET] = True
     elif change.startswith(bytes([ChangeType.ADDITION])):
         index = member_count = member_count + 1

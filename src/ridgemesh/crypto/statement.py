@@ -14,7 +14,7 @@ from ridgemesh.core.errors import InputError, MalformedPacketError
 from ridgemesh.core.sizes import SIGNATURE_BYTES
 from ridgemesh.crypto.identity import KEY_BYTES, Identity, verify_signature
 from ridgemesh.crypto.key_chain import KEY_EPOCH_MAX
-from ridgemesh.crypto.roster import MEMBER_COUNT_MAX
+from ridgemesh.crypto.roster import MEMBER_COUNT_MAX, Roster
 
 FORMAT_VERSION = 1
 NUMBER_MAX = 0xFFFF
@@ -103,12 +103,19 @@ def parse_page(data: bytes) -> Page:
     return Page(data[:PAGE_HASH_BYTES], parse_entries(data[PAGE_HASH_BYTES:]))
 
 
-def verify_statement(data: bytes, authority_public_key: bytes) -> StatementHead:
+def _encode_signed_bytes(founding: Roster, body: bytes) -> bytes:
+    """Short addresses have a meaning only together with the founding roster."""
+    return _DOMAIN + founding.get_signature(founding.number) + body
+
+
+def verify_statement(data: bytes, founding: Roster) -> StatementHead:
     body, signature = data[:-SIGNATURE_BYTES], data[-SIGNATURE_BYTES:]
     if len(body) < _HEADER.size or len(data) > HEAD_BYTES_MAX or body[0] != FORMAT_VERSION:
         raise MalformedPacketError(f"{len(data)} bytes are no statement of format {FORMAT_VERSION}")
-    if not verify_signature(authority_public_key, signature, _DOMAIN + body):
-        raise MalformedPacketError("statement is corrupt or was not signed by this district's authority")
+    if not verify_signature(founding.authority_public_key, signature, _encode_signed_bytes(founding, body)):
+        raise MalformedPacketError(
+            "statement is corrupt, or this district's authority has not signed it for this roster"
+        )
     statement = StatementHead._make(
         (*_HEADER.unpack_from(body)[1:], parse_entries(body[_HEADER.size :]), data)
     )
@@ -119,6 +126,7 @@ def verify_statement(data: bytes, authority_public_key: bytes) -> StatementHead:
 
 def sign_statement(
     authority: Identity,
+    founding: Roster,
     previous: StatementHead | None,
     new_entries: Sequence[Entry],
     *,
@@ -144,4 +152,4 @@ def sign_statement(
         )
     fields = number, key_epoch, merge_number, issued_at_s, page_count, page_hash
     body = _HEADER.pack(FORMAT_VERSION, *fields) + b"".join(entries)
-    return body + authority.sign(_DOMAIN + body), pages
+    return body + authority.sign(_encode_signed_bytes(founding, body)), pages

@@ -17,6 +17,7 @@ from ridgemesh.crypto.register import (
     SINGLETONS,
     Register,
 )
+from ridgemesh.crypto.roster import Roster
 from ridgemesh.crypto.statement import (
     CommandKey,
     Entry,
@@ -31,24 +32,22 @@ from ridgemesh.crypto.statement import (
 
 
 class StatementStore:
-    def __init__(self, register: Register, authority_public_key: bytes, founding_number: int) -> None:
+    def __init__(self, register: Register, founding: Roster) -> None:
         self.current: StatementHead | None = None
         self.pending: StatementHead | None = None
         self.missing_page: tuple[int, bytes] | None = None  # The index and hash of the next one of `pending`.
-        self.number = founding_number
+        self.number = founding.number
         self.key_epoch = 0
-        self.has_forked = False  # Whether `current` has replaced a statement that it does not include.
+        self.has_forked = False  # Whether `current` lacks an entry of an earlier statement.
         self._register = register
-        self._authority_public_key = authority_public_key
+        self._founding = founding
         self._has_replaced_page = False
         self.revocation_epoch_max = max((item.key_epoch for item in self.list_revocations()), default=0)
         self._free_slot = HEAD_SLOTS[0]
         heads = []
         for slot in HEAD_SLOTS:
             with suppress(MalformedPacketError):  # A power loss can have torn the newer one, or its pages.
-                heads.append(
-                    (verify_statement(register.read_slot(SINGLETONS, slot), authority_public_key), slot)
-                )
+                heads.append((verify_statement(register.read_slot(SINGLETONS, slot), founding), slot))
         for statement, slot in sorted(heads, key=lambda item: item[0].number):
             self._free_slot = slot
             self.receive_head(statement.data)
@@ -86,7 +85,7 @@ class StatementStore:
 
     def receive_head(self, data: bytes) -> bool:
         """Return whether `data` is a statement that this node lacks. Raise if it is forged."""
-        statement = verify_statement(data, self._authority_public_key)
+        statement = verify_statement(data, self._founding)
         if statement.number <= self.number or statement == self.pending:
             return False
         self.pending = statement
@@ -121,12 +120,20 @@ class StatementStore:
         self.current, self.pending, self.missing_page = statement, None, None
         self.number, self.key_epoch = statement.number, max(self.key_epoch, statement.key_epoch)
         self._free_slot = sum(HEAD_SLOTS) - self._free_slot
-        self.has_forked = (
+        self.has_forked = self._lacks_revocation() or (
             previous is not None
             and statement.merge_number <= previous.number
             and (self._has_replaced_page or not self._includes_statement(previous))
         )
         self._has_replaced_page = False
+
+    def _lacks_revocation(self) -> bool:
+        """Return whether this node knows one that `current` should have. A wiped node would not."""
+        entries = {entry[0] for entry in self.generate_entries() if isinstance(entry, Revocation)}
+        return any(
+            key_epoch <= self.key_epoch and address not in entries
+            for address, key_epoch in self.list_revocations()
+        )
 
     def _includes_statement(self, previous: StatementHead) -> bool:
         assert self.current is not None

@@ -121,10 +121,8 @@ class NodeClient:
         """Return once the message is committed to the outbox."""
         return cast(OutboxRecord, self._post_json("/outbox", request))
 
-    def apply_membership_item(
-        self, item: Literal["update", "key", "abandonment", "snapshot"], data: bytes
-    ) -> None:
-        """Return once the node has stored a signed roster update or abandonment, or its district key."""
+    def apply_membership_item(self, item: Literal["update", "key", "snapshot"], data: bytes) -> None:
+        """Return once the node has stored signed records, or its district key."""
         self._post_json(f"/membership/{item}", {"hex": data.hex()})
 
     def get_outbox_message(self, message_id: str) -> OutboxRecord:

@@ -62,7 +62,7 @@ class Node:
 
     def start_command(self, address: bytes, settings: str, now_s: float) -> None:
         """Restart the relay or gateway at `address`, with the TOML `settings` unless that is empty."""
-        raise InputError("only a coordinator with RIDGEMESH_CERTIFICATES=1 can send a command")
+        raise InputError("only a coordinator can send a command")
 
     def list_commands(self, now_s: float) -> list[dict[str, Any]]:
         return []

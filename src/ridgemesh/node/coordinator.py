@@ -25,6 +25,7 @@ from ridgemesh.incident.streams.arbiter import ArbitratingReplica
 from ridgemesh.incident.streams.publisher import HEARTBEAT_INTERVAL_S
 from ridgemesh.messaging.store.deferred_sync import DeferredSync
 from ridgemesh.node.backbone_endpoint import BackboneEndpointNode
+from ridgemesh.node.certificates.backbone_exchange import BackboneExchange
 from ridgemesh.node.command_transport import CommandTransport
 from ridgemesh.node.context import NodeContext
 from ridgemesh.node.endpoint import MESH_READING_INTERVAL_S
@@ -32,7 +33,6 @@ from ridgemesh.node.health.replicator import SNAPSHOT_REQUEST, HealthReplicator
 from ridgemesh.node.health.trace import Tracer
 from ridgemesh.node.planning.supervisor import PlanSupervisor
 from ridgemesh.node.send_queue import SendQueue
-from ridgemesh.node.updates.backbone_distributor import BackboneDistributor
 from ridgemesh.node.updates.updater import MembershipUpdater
 from ridgemesh.radio.wire.routing_items import MESH_TIME_MAX_S
 
@@ -98,7 +98,7 @@ class CoordinatorNode(BackboneEndpointNode):
         self._tracer = Tracer(roster, short_address)
         self.planner = PlanSupervisor(roster, short_address, self._send_plan_message, context.random)
         self.updater = MembershipUpdater(context, Arena(MembershipUpdater.STATE_BYTES), self, now_s)
-        self._updates = BackboneDistributor(self.updater, self._session)
+        self._updates = BackboneExchange(self.updater, self._session)
         self._channel.set_district_keys(self.updater.list_district_keys())
 
     def handle_uplink_connected(self, now_s: float) -> None:

@@ -28,9 +28,8 @@ from ridgemesh.node.files import (
 )
 from ridgemesh.node.key_files import format_key, read_key_file
 from ridgemesh.node.layout import NodeLayout
-from ridgemesh.node.membership import Membership, are_certificates_enabled
+from ridgemesh.node.membership import Membership
 from ridgemesh.node.register_file import load_certified_roster
-from ridgemesh.node.spare_roster import SpareRosterFiles
 
 _DISTRICT_KEY = struct.Struct(">32sHH")  # key, its epoch, oldest accepted epoch
 
@@ -44,7 +43,7 @@ class DistrictCredentials:
     roster: bytes = field(repr=False)
     group_secret: bytes = field(repr=False)
     key_epoch: int = 0
-    snapshot: bytes = field(default=b"", repr=False)  # Only in a district with certificates.
+    snapshot: bytes = field(default=b"", repr=False)  # The statement and the certificates, if there are any.
 
 
 @dataclass(frozen=True, slots=True)
@@ -80,24 +79,11 @@ class _DirectoryStore:
     """The `MembershipStore` of a node directory."""
 
     layout: NodeLayout
-    spare_files: SpareRosterFiles
-    is_roster_frozen: bool = False
 
     def save_roster(self, data: bytes) -> mmap.mmap:
         with convert_storage_errors(f"write {self.layout.roster}"):
             write_private_file(self.layout.roster, data)
             return _map_file(self.layout.roster)
-
-    def reserve_roster_space(self) -> None:
-        if self.is_roster_frozen:
-            return
-        with convert_storage_errors(f"reserve space in {self.layout.state_directory}"):
-            self.layout.state_directory.mkdir(mode=0o700, exist_ok=True)
-            self.spare_files.reserve_space(self.layout.roster.stat().st_size)
-
-    def map_unsaved_roster(self, data: bytes) -> mmap.mmap:
-        with convert_storage_errors(f"write a roster to {self.layout.state_directory}"):
-            return self.spare_files.map_data(data)
 
     def save_district_key(self, key: bytes, epoch: int, base_epoch: int, key_ages: KeyAges = ()) -> None:
         data = _format_district_key(key, epoch, base_epoch)
@@ -223,10 +209,8 @@ def load_node(directory: Path, checks_modes: bool = True) -> ProvisionedNode:
 
 def _load_membership(layout: NodeLayout, role: Role, identity: Identity, checks_modes: bool) -> Membership:
     authority_public_key = read_key_file(layout.authority_key, "authority", is_secret=False)
-    roster = load_roster(layout.roster, authority_public_key)
-    has_certificates = are_certificates_enabled() or layout.register.exists() or layout.admission.exists()
-    if has_certificates:
-        roster = load_certified_roster(layout, roster, role, identity.address)
+    founding = load_roster(layout.roster, authority_public_key)
+    roster = load_certified_roster(layout, founding, role, identity.address)
     member = roster.find_member(identity.address)
     if member is None:
         raise InputError(f"{layout.roster}: address {identity.address.hex()} is not listed or is revoked")
@@ -251,10 +235,10 @@ def _load_membership(layout: NodeLayout, role: Role, identity: Identity, checks_
         group_secret,
         key_epoch,
         min(base_epoch, key_epoch),
-        _DirectoryStore(layout, SpareRosterFiles(layout.state_directory), has_certificates),
+        _DirectoryStore(layout),
         is_key_age_known=base_epoch != UNKNOWN_EPOCH,
         key_ages=tuple(item for item in key_ages if item[0] <= key_epoch),
-        # An early key or a restored roster: the revocations before the key are unknown.
+        # An early key or a restored register: the revocations before the key are unknown.
         is_key_withheld=key_epoch > roster.key_epoch,
         is_revoked=layout.revocation.exists(),
     )

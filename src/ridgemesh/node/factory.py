@@ -2,7 +2,6 @@
 
 from dataclasses import replace
 
-from ridgemesh.crypto.certified_roster import CertifiedRoster
 from ridgemesh.crypto.roster import Role
 from ridgemesh.node.base import Node
 from ridgemesh.node.context import NodeContext
@@ -13,27 +12,23 @@ def create_node(context: NodeContext, now_s: float) -> Node:
     # Under a duty cycle below 10%, a gateway's bundles take the airtime of replies that it has admitted (P5).
     if not context.radio_parameters.allows_overtaking:
         context = replace(context, custody_flash=None)
-    if isinstance(context.roster, CertifiedRoster):
-        from ridgemesh.node.certificates.factory import create_certified_node
-
-        return create_certified_node(context, now_s)
     match context.role:
         case Role.RELAY:
-            from ridgemesh.node.relay import RelayNode
+            from ridgemesh.node.certificates.relay import CertifiedRelayNode
 
-            return RelayNode(context, now_s)
+            return CertifiedRelayNode(context, now_s)
         case Role.GATEWAY:
-            from ridgemesh.node.gateway import GatewayNode
+            from ridgemesh.node.certificates.gateway import CertifiedGatewayNode
 
-            return GatewayNode(context, now_s)
+            return CertifiedGatewayNode(context, now_s)
         case Role.HANDHELD:
-            from ridgemesh.node.handheld import HandheldNode
+            from ridgemesh.node.certificates.handheld import CertifiedHandheldNode
 
-            return HandheldNode(context, now_s)
+            return CertifiedHandheldNode(context, now_s)
         case Role.COORDINATOR:
-            from ridgemesh.node.coordinator import CoordinatorNode
+            from ridgemesh.node.certificates.coordinator import CertifiedCoordinatorNode
 
-            return CoordinatorNode(context, now_s)
+            return CertifiedCoordinatorNode(context, now_s)
         case Role.OUTSIDER:
             from ridgemesh.node.backbone_endpoint import BackboneEndpointNode
 

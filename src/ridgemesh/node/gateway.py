@@ -10,6 +10,7 @@ from ridgemesh.gateway.boundary import Boundary
 from ridgemesh.gateway.forwarding.retransmissions import RetransmissionLimiter
 from ridgemesh.gateway.peers.channel import PeerChannel
 from ridgemesh.gateway.whitelist.admission import explain_admission
+from ridgemesh.node.certificates.backbone_exchange import BackboneExchange
 from ridgemesh.node.config import ROUTER_ROLES
 from ridgemesh.node.context import NodeContext
 from ridgemesh.node.health.replicator import list_collectors
@@ -19,7 +20,6 @@ from ridgemesh.node.health.transmit_monitor import TransmitMonitor
 from ridgemesh.node.planning.messages import encode_tree_report
 from ridgemesh.node.planning.reporter import PlanReporter
 from ridgemesh.node.relay import RouterNode
-from ridgemesh.node.updates.backbone_distributor import BackboneDistributor
 from ridgemesh.radio.clock import compute_time_scale
 from ridgemesh.radio.gateway_network import GatewayNetwork
 
@@ -52,7 +52,7 @@ class GatewayNode(RouterNode):
             now_s=now_s,
         )
         self.boundary.channel.set_district_keys(self.updater.list_district_keys())
-        self.updates = BackboneDistributor(self.updater, self.boundary.channel.session)
+        self.updates = BackboneExchange(self.updater, self.boundary.channel.session)
         self._report_due_s = now_s + GATEWAY_INTERVAL_S
         self._command_assumption_end_s = now_s + _COMMAND_TIMEOUT_S
         self._transmitter = TransmitMonitor(self.radio, compute_time_scale(context.radio_parameters), now_s)

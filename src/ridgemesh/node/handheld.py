@@ -1,7 +1,6 @@
 """A member's endpoint on the radio network."""
 
 import math
-from collections import deque
 from contextlib import suppress
 from typing import Any
 
@@ -15,7 +14,6 @@ from ridgemesh.core.payloads import (
 )
 from ridgemesh.core.radio_packet import CUSTODY_KINDS, UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.crypto.command_key import CommandKeyRecord
-from ridgemesh.crypto.roster import MEMBER_COUNT_MAX
 from ridgemesh.custody.handheld import HandheldCustody
 from ridgemesh.custody.ports import Custody
 from ridgemesh.messaging.model import COMMAND_RECIPIENT
@@ -33,8 +31,6 @@ _EMISSION_CLOCK_MAX_S = 2**32 - 2**24
 _ANNOUNCE_LEVEL_MAX = 2  # On a more congested channel, the gateway's requests pace the announces.
 # A presigned announce has no call sign, and ends the gateway's requests. This spreads a large tree's own.
 _CALL_SIGN_DELAY_RANGE_S = 900.0, 6 * 3600.0
-_UNLISTED_PACKET_COUNT_MAX = 16
-_UNLISTED_PACKET_AGE_MAX_S = 60.0  # An older message may have expired at its sender.
 
 
 class HandheldNode(RadioNode, EndpointNode):
@@ -70,8 +66,6 @@ class HandheldNode(RadioNode, EndpointNode):
         self._timebase_id = self.radio.clock.timebase_id
         self._mesh_reading_due_s = math.inf  # The node's own timebase ends with its process.
         self._announce_reply: Packet | None = None
-        # From members that the roster lacks so far, each with its time of reception.
-        self._unlisted_packets: deque[tuple[Packet, float]] = deque(maxlen=_UNLISTED_PACKET_COUNT_MAX)
         # The roster's key when a coordinator last rejected an emergency. It may be too old to be accepted.
         self._rejected_command_key: CommandKeyRecord | None = None
 
@@ -81,11 +75,6 @@ class HandheldNode(RadioNode, EndpointNode):
         if self._rejected_command_key and self._rejected_command_key != self._roster.get_command_key():
             self._rejected_command_key = None
             self.messenger.resend_pending(COMMAND_RECIPIENT, now_s)
-        for packet, received_s in list(self._unlisted_packets):
-            if packet.source <= len(self._roster):
-                self._unlisted_packets.remove((packet, received_s))
-                if now_s < received_s + _UNLISTED_PACKET_AGE_MAX_S:
-                    self.messenger.receive_member_packet(packet, now_s)
         self.messenger.broadcasts.retry_unverified_payloads(now_s)
         if not self.messenger.broadcasts.unverified_payloads:
             self.updater.end_expedited_update()
@@ -156,13 +145,13 @@ class HandheldNode(RadioNode, EndpointNode):
         self.messenger.receive_member_packet(packet, now_s)
         if packet.payload in self.messenger.broadcasts.unverified_payloads:
             self.updater.expedite_update(now_s)
-        elif len(events) == event_count:
+        elif (
+            len(events) == event_count
+            and packet.kind is PacketKind.PROOF
+            and not parse_aggregate_proof(packet)
+        ):
             # A proof may omit its signer. An aggregate is usually for the other handhelds of the cell.
-            is_own_proof = packet.kind is PacketKind.PROOF and not parse_aggregate_proof(packet)
-            if is_unlisted := len(self._roster) < packet.source <= MEMBER_COUNT_MAX:
-                self._unlisted_packets.append((packet, now_s))
-            if is_own_proof or is_unlisted:
-                self._radio_updates.handle_unknown_member(now_s)
+            self._radio_updates.handle_unknown_member(now_s)
         if self.messenger.emergency_rejection_count != rejection_count:
             self._rejected_command_key = self._roster.get_command_key()
             self._radio_updates.handle_rejected_emergency(now_s)

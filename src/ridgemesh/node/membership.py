@@ -1,25 +1,14 @@
 """A member's roster and district keys."""
 
 import hmac
-import os
 from dataclasses import dataclass, field
 from mmap import mmap
 from typing import Protocol
 
+from ridgemesh.crypto.certified_roster import CertifiedRoster
 from ridgemesh.crypto.key_chain import KeyAges, derive_earlier_key
-from ridgemesh.crypto.roster import Roster
 
 _RECENT_EPOCH_COUNT = 3
-
-
-def are_certificates_enabled() -> bool:
-    """Return whether `RIDGEMESH_CERTIFICATES=1` replaces the serial roster by docs/internals/certificates.md.
-
-    An addition then needs no update of any radio, and a revocation waits for no addition. It is off until the
-    cases that journal/certificates.md lists work too. Set it for the authority and all nodes, or for none.
-    A directory that has used it keeps it, because the frozen roster lacks the later revocations.
-    """
-    return os.environ.get("RIDGEMESH_CERTIFICATES") == "1"
 
 
 class MembershipStore(Protocol):
@@ -27,12 +16,6 @@ class MembershipStore(Protocol):
 
     def save_roster(self, data: bytes) -> bytes | mmap:
         """Return a view of the stored `data`."""
-
-    def reserve_roster_space(self) -> None:
-        """Prepare for `map_unsaved_roster`, as far as the disk allows."""
-
-    def map_unsaved_roster(self, data: bytes) -> bytes | mmap:
-        """Return a view of `data` in the reserved space. A restart discards it."""
 
     def save_district_key(self, key: bytes, epoch: int, base_epoch: int, key_ages: KeyAges) -> None: ...
 
@@ -44,7 +27,7 @@ class MembershipStore(Protocol):
 class Membership:
     """The district credentials of every role but an outsider. Updates change them and `roster` in place."""
 
-    roster: Roster
+    roster: CertifiedRoster
     district_key: bytes = field(repr=False)
     short_address: int
     group_secret: bytes = field(default=b"", repr=False)  # Empty at relays and gateways.
@@ -54,8 +37,6 @@ class Membership:
     # False until a peer says whether the district still uses keys before the provisioned `district_key`.
     is_key_age_known: bool = True
     is_key_withheld: bool = False  # Revocations before the key may be unknown, so no grant is given.
-    # Members that are revoked in updates which `roster` lacks, but which precede `district_key`.
-    pending_revocations: frozenset[int] = frozenset()
     is_revoked: bool = False
     # A later district key that a relay has pushed. It is not stored, and only decrypts group traffic.
     previewed_key: bytes = field(default=b"", repr=False)

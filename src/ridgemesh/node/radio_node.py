@@ -5,9 +5,9 @@ from typing import Any, TypeVar
 from ridgemesh.core.arena import Arena
 from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.node.base import Node
+from ridgemesh.node.certificates.radio_distributor import CertificateDistributor
 from ridgemesh.node.context import NodeContext
 from ridgemesh.node.health.report import ADDRESS, HealthSampler
-from ridgemesh.node.updates.radio_distributor import RadioDistributor
 from ridgemesh.node.updates.updater import MembershipUpdater
 from ridgemesh.radio.network import RadioNetwork
 
@@ -17,9 +17,6 @@ NetworkT = TypeVar("NetworkT", bound=RadioNetwork)
 class RadioNode(Node):
     """A subclass assigns the result of `_create_radio` to `radio` in its constructor."""
 
-    UPDATER_TYPE = MembershipUpdater
-    DISTRIBUTOR_TYPE = RadioDistributor
-
     updater: MembershipUpdater
     radio: RadioNetwork
 
@@ -27,7 +24,7 @@ class RadioNode(Node):
         assert context.membership is not None and context.modem is not None
         self.context = context
         self.arena = Arena(context.state_budget_bytes)
-        self.updater = self.UPDATER_TYPE(context, self.arena, self, now_s)
+        self.updater = MembershipUpdater(context, self.arena, self, now_s)
         self._roster = context.membership.roster
         self._short_address = context.membership.short_address
         self._health = HealthSampler(context.modem, context.membership, now_s)
@@ -35,7 +32,7 @@ class RadioNode(Node):
     def _create_radio(self, network_type: type[NetworkT], now_s: float, **arguments: Any) -> NetworkT:
         context = self.context
         assert context.modem is not None
-        self._radio_updates = self.DISTRIBUTOR_TYPE(
+        self._radio_updates = CertificateDistributor(
             context, self.updater, lambda: self.radio.congestion_level, self._list_cell_members, now_s
         )
         radio = network_type(

@@ -3,6 +3,7 @@
 import os
 import re
 import shutil
+import time
 import unicodedata
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
@@ -15,20 +16,22 @@ from typing import NamedTuple
 from unicodedata import category
 
 from ridgemesh.core.errors import InputError, MalformedPacketError
+from ridgemesh.crypto.address_blocks import AUTHORITY_COPY_COUNT
 from ridgemesh.crypto.bls import BlsKey
+from ridgemesh.crypto.certificate import NO_EXPIRY, Delegation, RefusalCause, parse_delegation
+from ridgemesh.crypto.certificate_store import CertificateStore
+from ridgemesh.crypto.certified_roster import CertifiedRoster
 from ridgemesh.crypto.identity import Identity, generate_identity
 from ridgemesh.crypto.key_chain import derive_district_key, derive_group_secret
+from ridgemesh.crypto.register import Register
 from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES, Member, ProofKey, Role, Roster, create_member
 from ridgemesh.crypto.roster_changes import (
-    KEY_REPLACEMENT,
-    encode_addition,
     encode_proof_key,
-    encode_revocation,
     sign_change,
-    sign_command_key,
     sign_roster,
 )
-from ridgemesh.crypto.snapshot import Snapshot
+from ridgemesh.crypto.roster_format import ROSTER_MAGIC
+from ridgemesh.crypto.snapshot import Snapshot, import_snapshot, restore_roster
 from ridgemesh.gateway.paths.announce_store import presign_announces
 from ridgemesh.node.config import NodeConfig
 from ridgemesh.node.config_file import parse_shared_config
@@ -36,6 +39,7 @@ from ridgemesh.node.directory import DistrictCredentials, format_node_files, loa
 from ridgemesh.node.files import (
     convert_storage_errors,
     create_private_file,
+    read_binary_file,
     read_text_file,
     stage_directory,
     sync_directory,
@@ -43,14 +47,15 @@ from ridgemesh.node.files import (
 )
 from ridgemesh.node.key_files import format_key, read_key_file
 from ridgemesh.node.layout import NodeLayout
-from ridgemesh.node.membership import are_certificates_enabled
 from ridgemesh.node.names import normalize_name, resolve_address
+from ridgemesh.node.register_file import SNAPSHOT_BYTES_MAX, read_register, read_snapshot
 from ridgemesh.provisioning.airtime import check_duty_cycle
 from ridgemesh.provisioning.console_certificates import ConsoleAuthority
-from ridgemesh.provisioning.merge import MergeResult, merge_rosters
+from ridgemesh.provisioning.issuer import Issuer
+from ridgemesh.provisioning.merge import MergeResult, is_included, merge_rosters
 from ridgemesh.provisioning.recipients import check_report_recipient
 from ridgemesh.provisioning.spreadsheet import RosterRow
-from ridgemesh.provisioning.update_file import encode_update_file
+from ridgemesh.provisioning.update_file import encode_district_update
 from ridgemesh.radio.wire.addresses import get_address_rank
 
 _UNIT_NAMES = ("ridgemesh@.service", "ridgemesh-hub.service")
@@ -73,6 +78,7 @@ class DistrictLayout:
         self.roster = directory / "roster.bin"
         self.certificates = directory / "certificates.bin"  # With the statement and the delegations.
         self.copy_index = directory / "authority.copy"  # Only in a backup.
+        self.backup_mark = directory / "authority.backup"  # Until its first merge or new key.
         self.settings = directory / "settings.toml"
         self.update_file = directory / "district.update"
         self.nodes_directory = directory / "nodes"
@@ -85,6 +91,18 @@ class PendingMember(NamedTuple):
     row: RosterRow
     public_key: bytes | None = None
     proof_key: bytes = b""  # The BLS public key on the card of a handheld or coordinator.
+
+
+def read_copy_index(layout: DistrictLayout) -> int:
+    text = read_text_file(layout.copy_index).strip() if layout.copy_index.exists() else "0"
+    if text not in map(str, range(AUTHORITY_COPY_COUNT)):
+        raise InputError(f"{layout.copy_index} has {text!r:.20}, expected 0 to {AUTHORITY_COPY_COUNT - 1}")
+    return int(text)
+
+
+def check_guest_roles(pending_members: Sequence[PendingMember]) -> None:
+    if names := [item.row.call_sign for item in pending_members if item.row.role is not Role.HANDHELD]:
+        raise InputError(f"only a handheld can be a guest, but not {', '.join(map(repr, names))}")
 
 
 def _collect_proof_keys(
@@ -162,58 +180,152 @@ def format_directory_name(member: Member) -> str:
 class District:
     """Each change is validated in full before anything is written."""
 
-    def __init__(self, layout: DistrictLayout, authority: Identity, roster: Roster) -> None:
+    def __init__(self, layout: DistrictLayout, authority: Identity, founding: Roster) -> None:
         self.layout = layout
-        self.roster = roster
         self._authority = authority
+        snapshot = read_snapshot(layout.certificates)
+        try:
+            self.roster = restore_roster(founding, snapshot)
+            delegations = list(map(parse_delegation, snapshot.delegations))
+        except MalformedPacketError as error:
+            raise InputError(f"{layout.certificates}: {error}; restore it from a backup") from error
+        self.roster.get_utc_s = time.time
+        self._issuer = Issuer(authority, self.roster, read_copy_index(layout), delegations)
+        self._issuer.is_backup = layout.backup_mark.exists()
 
-    def add_members(self, pending_members: Sequence[PendingMember]) -> list[tuple[Member, Path | None]]:
-        """Add those of `applicants` that are not yet members. Return them with their node directories.
-
-        An applicant's proof key is listed even if it is already a member.
-        """
+    def add_founders(self, pending_members: Sequence[PendingMember]) -> None:
         members, identities = create_members(self.roster, pending_members)
-        proof_keys = _collect_proof_keys([*self.roster, *members], pending_members, identities)
-        if len(self.roster):
-            roster = self._sign_changes(list(map(encode_addition, members)), proof_keys)
-        else:
-            with convert_malformed_errors():
-                data = sign_roster(self._authority, 1, members, proof_keys)
-            roster = Roster(data, self._authority.public_key)
-        return self._commit_members(members, identities, roster)
+        proof_keys = _collect_proof_keys(members, pending_members, identities)
+        with convert_malformed_errors():
+            self.roster.replace_founding(sign_roster(self._authority, 1, members, proof_keys))
+        self._commit_members(members, identities)
+
+    def add_members(
+        self, pending_members: Sequence[PendingMember], lifetime_s: float | None = None
+    ) -> list[tuple[Member, Path | None]]:
+        """Return those that were not yet members, with their directories. `lifetime_s` makes them guests."""
+        if lifetime_s is not None:
+            check_guest_roles(pending_members)
+        expiry_s = NO_EXPIRY if lifetime_s is None else int(time.time() + lifetime_s)
+        applicants, new_identities = create_members(self.roster, pending_members)
+        card_proof_keys = {item.public_key: item.proof_key for item in pending_members}
+        members, identities = [], {}
+        with convert_malformed_errors():
+            self._list_founders_proof_keys(pending_members)
+            for applicant in applicants:
+                identity = new_identities.get(applicant)
+                proof_key = b""
+                if applicant.role in MEMBER_ENDPOINT_ROLES and lifetime_s is None:
+                    proof_key = (
+                        BlsKey(identity).public_key if identity else card_proof_keys[applicant.public_key]
+                    )
+                members.append(
+                    self._issuer.certify_member(applicant._replace(short_address=0), proof_key, expiry_s)
+                )
+                if identity:
+                    identities[members[-1]] = identity
+            self._issuer.complete_statement(time.time())
+        return self._commit_members(members, identities)
+
+    def _list_founders_proof_keys(self, pending_members: Sequence[PendingMember]) -> None:
+        """A roster from before 0.2.0 lacks them. It can take them until the first statement."""
+        founding = copy(self.roster.founding)
+        for key in _collect_proof_keys(list(founding), pending_members, {}):
+            if founding.can_add_proof_key(key.short_address) and not self.roster.statements.current:
+                sign_change(founding, self._authority, encode_proof_key(key))
+                self.roster.replace_founding(bytes(founding))
+
+    def delegate_guests(self, name: str, guest_count: int, lifetime_s: float) -> Delegation:
+        delegation = self._issuer.delegate_guests(
+            self.resolve_member(name), guest_count, int(time.time() + lifetime_s)
+        )
+        self._commit_roster()
+        return delegation
 
     def _commit_members(
-        self, members: Sequence[Member], identities: dict[Member, Identity], roster: Roster
+        self, members: Sequence[Member], identities: dict[Member, Identity]
     ) -> list[tuple[Member, Path | None]]:
+        roster = self.roster
         roles = sorted({member.role for member in identities})
         configs = {role: self._read_config(role, roster) for role in roles}
         # A listed member's key must be on disk, and no node may have a roster that was not committed.
         try:
             with convert_storage_errors(f"write to {self.layout.directory}"):
                 directories = self._write_nodes(identities, configs, roster)
-            self._commit_roster(roster)
+            self._commit_roster()
         finally:
             _settle_additions(self.layout)
         return [(member, directories.get(member)) for member in members]
 
     def replace_key(self, revoked_names: Sequence[str] = ()) -> list[Member]:
-        """Revoke members, then start a new key epoch. Return the members that this call revoked."""
-        matches = set(map(self.resolve_member, revoked_names))
-        members = sorted(member for member in matches if not member.is_revoked)
-        changes = [encode_revocation(member.short_address) for member in members]
-        self._commit_roster(self._sign_changes([*changes, KEY_REPLACEMENT] if members or not matches else []))
+        """Revoke members, start a new key epoch, and return the members that this call revoked.
+
+        An expired guest can be revoked too, because it holds the key, and could be renewed.
+        """
+        roster, matches = self.roster, set(map(self.resolve_member, revoked_names))
+        members = sorted(
+            member
+            for member in matches
+            if roster.read_record(member.short_address).address == member.address
+            and roster.get_refusal(member.short_address) is not RefusalCause.REVOKED
+        )
+        if members or not matches:
+            self._issuer.replace_key([member.short_address for member in members], time.time())
+        self._commit_roster()
         return members
 
     def upgrade_roster(self) -> None:
         """Add the command key, which a roster of an earlier release lacks. Any other change does so too."""
-        self._commit_roster(self._sign_changes([]))
+        self._issuer.complete_statement(time.time())
+        self._commit_roster()
 
     def merge_roster(self, path: Path) -> MergeResult:
-        """Take in the changes of a node's roster file that this directory lacks."""
-        other = load_roster(path, self._authority.public_key)
+        """Take in what a node or another copy of the district has, from any of its three files.
+
+        The other two are read too if they are beside `path`.
+        """
+        roster, other_layout = self.roster, NodeLayout(path.parent)
+        is_roster = read_binary_file(path, SNAPSHOT_BYTES_MAX).startswith(ROSTER_MAGIC)
+        is_snapshot = path.name == other_layout.admission.name
+        has_siblings = path in (other_layout.roster, other_layout.admission, other_layout.register)
+        founding, result = roster.founding, MergeResult(roster, [], [], [])
+        if is_roster or (has_siblings and other_layout.roster.exists()):
+            founding = load_roster(path if is_roster else other_layout.roster, roster.authority_public_key)
+        register_path = other_layout.register if is_roster or is_snapshot else path
         with convert_malformed_errors():
-            result = merge_rosters(self._authority, self.roster, other)
-        self._commit_roster(result.roster)
+            has_register = has_siblings or not is_roster
+            other = read_register(register_path, founding) if has_register else CertifiedRoster(founding)
+            if has_siblings:
+                import_snapshot(other, read_snapshot(other_layout.admission), is_strict=False)
+            has_records = other.statements.current or not other.certificates.is_empty
+            if not (has_records or has_siblings or is_roster):
+                raise InputError(f"{path} is not a roster file, and has no statement and no certificate")
+            members = [member for member in roster if not member.is_revoked]
+            if not is_included(founding, roster.founding):
+                result = self._merge_founding_roster(founding)
+            conflicting_members = self._issuer.merge_roster(other, time.time()) if has_records else []
+            self._issuer.complete_statement(time.time())
+        self._commit_roster()
+        lost_members = [m for m in members if not roster.find_member(m.address)]
+        return result._replace(
+            conflicting_members=conflicting_members,
+            revoked_members=[
+                m for m in lost_members if m not in (*conflicting_members, *result.dropped_members)
+            ],
+        )
+
+    def _merge_founding_roster(self, other: Roster) -> MergeResult:
+        """Join two histories that a release before 0.8.0 has signed, and repeat the later revocations."""
+        roster = self.roster
+        revoked_addresses = [member.address for member in roster if member.is_revoked]
+        key_epoch, result = roster.key_epoch, merge_rosters(self._authority, roster.founding, other)
+        certificates, roster.register = roster.certificates.list_data(), Register()
+        roster.certificates = CertificateStore(roster.register)
+        roster.replace_founding(bytes(result.roster))
+        import_snapshot(roster, Snapshot(certificates=tuple(certificates)), is_strict=False)
+        members = list(filter(None, map(roster.find_member, revoked_addresses)))
+        if members or key_epoch > roster.key_epoch:
+            self._issuer.replace_key([m.short_address for m in members], time.time(), key_epoch + 1)
         return result
 
     def certify_console(self, name: str) -> bytes:
@@ -228,9 +340,13 @@ class District:
         return ConsoleAuthority(self._authority)
 
     def resolve_member(self, name: str) -> Member:
-        member = self.roster.find_record(resolve_address(name, self.roster))
+        hint = "; for a coordinator's guest, first merge its members.bin" if self._issuer.delegations else ""
+        try:
+            member = self.roster.find_record(resolve_address(name, self.roster))
+        except InputError as error:
+            raise InputError(f"{error}{hint}") from error
         if member is None:
-            raise InputError(f"address {name} is not in the roster")
+            raise InputError(f"address {name} is not in the roster{hint}")
         return member
 
     def _read_config(self, role: Role, roster: Roster) -> NodeConfig:
@@ -242,35 +358,20 @@ class District:
         except InputError as error:
             raise InputError(f"{self.layout.settings.name}: {error}") from error
 
-    def _sign_changes(self, changes: Sequence[bytes], proof_keys: Sequence[ProofKey] = ()) -> Roster:
-        roster = copy(self.roster)
-        with convert_malformed_errors():
-            for change in changes:
-                sign_change(roster, self._authority, change)
-            for key in proof_keys:
-                if roster.can_add_proof_key(key.short_address):
-                    sign_change(roster, self._authority, encode_proof_key(key))
-            sign_command_key(roster, self._authority)
-        return roster
-
-    def _commit_roster(self, roster: Roster) -> None:
+    def _commit_roster(self) -> None:
+        snapshot = self._issuer.export_snapshot()
         with convert_malformed_errors():  # A contact card can hold an invalid X25519 key.
             contents = {
-                self.layout.roster: bytes(roster),
-                self.layout.certificates: self._encode_snapshot(),
-                self.layout.update_file: self._encode_update_file(roster),
+                self.layout.roster: bytes(self.roster),
+                self.layout.certificates: snapshot.encode(),
+                self.layout.update_file: encode_district_update(self._authority, self.roster, snapshot),
             }
-        for path in filter(contents.get, contents):
+        for path, data in contents.items():
             with convert_storage_errors(f"write {path}"):
-                write_private_file(path, contents[path])
-        self.roster = roster
-
-    def _encode_snapshot(self) -> bytes:
-        """An empty one makes a new district and its nodes use certificates."""
-        return Snapshot().encode() if are_certificates_enabled() else b""
-
-    def _encode_update_file(self, roster: Roster) -> bytes:
-        return encode_update_file(self._authority, roster)
+                write_private_file(path, data)
+        if not self._issuer.is_backup:
+            with convert_storage_errors(f"remove {self.layout.backup_mark}"):
+                self.layout.backup_mark.unlink(missing_ok=True)
 
     def _write_nodes(
         self, identities: dict[Member, Identity], configs: dict[Role, NodeConfig], roster: Roster
@@ -281,8 +382,8 @@ class District:
         authority, epoch = self._authority, roster.key_epoch
         staged = DistrictLayout(self.layout.additions_directory)
         staged.directory.mkdir(mode=0o700)
-        if snapshot := self._encode_snapshot():
-            write_private_file(staged.certificates, snapshot)
+        snapshot = self._issuer.export_snapshot().encode()
+        write_private_file(staged.certificates, snapshot)
         write_private_file(staged.roster, bytes(roster))
         credentials = DistrictCredentials(
             authority.public_key,
@@ -359,14 +460,14 @@ def create_district(directory: Path, rows: Sequence[RosterRow], settings: str) -
         for path in layout.service_units:
             path.write_bytes(files(__package__).joinpath(path.name).read_bytes())
         district = District(layout, authority, Roster(sign_roster(authority, 0, []), authority.public_key))
-        district.add_members(list(map(PendingMember, rows)))
+        district.add_founders(list(map(PendingMember, rows)))
     return district.roster
 
 
 @contextmanager
-def open_district(directory: Path, district_type: type[District] = District) -> Iterator[District]:
+def open_district(directory: Path) -> Iterator[District]:
     layout = DistrictLayout(directory)
     authority = Identity(read_key_file(layout.authority_key, _KEY_KIND))
     with lock_directory(directory):
         _settle_additions(layout)
-        yield district_type(layout, authority, load_roster(layout.roster, authority.public_key))
+        yield District(layout, authority, load_roster(layout.roster, authority.public_key))

@@ -16,14 +16,11 @@ from ridgemesh.crypto.certificate import (
     RefusalCause,
     parse_certificate,
     parse_delegation,
-    sign_certificate,
 )
-from ridgemesh.crypto.certified_roster import CertifiedRoster
 from ridgemesh.crypto.identity import KEY_BYTES
 from ridgemesh.crypto.key_chain import KeyGrant
 from ridgemesh.crypto.roster import Member
 from ridgemesh.crypto.snapshot import Snapshot, export_snapshot
-from ridgemesh.node.certificates.admission import format_expiry
 from ridgemesh.node.config import NodeConfig
 from ridgemesh.node.directory import (
     DistrictCredentials,
@@ -42,25 +39,28 @@ from ridgemesh.node.files import (
 from ridgemesh.node.layout import NodeLayout
 from ridgemesh.node.names import resolve_address
 from ridgemesh.node.register_file import read_snapshot
-from ridgemesh.provisioning.certified_district import MISSING_CERTIFICATES_TEXT, check_guest_roles
+from ridgemesh.node.updates.admission import format_expiry
 from ridgemesh.provisioning.district import (
     PendingMember,
+    check_guest_roles,
     convert_malformed_errors,
     create_members,
     format_directory_name,
 )
-from ridgemesh.provisioning.issuer import list_free_addresses
-from ridgemesh.provisioning.update_file import encode_certified_update_file
+from ridgemesh.provisioning.issuer import list_free_addresses, sign_successor
+from ridgemesh.provisioning.update_file import encode_update_file
 
 UPDATE_FILE_NAME = "guests.update"
+
+_RENEWAL_S_MIN = 10  # `sign_successor` can subtract a few seconds.
 
 
 class Delegate:
     """A coordinator's directory. A certificate is in its `guests.bin` before any device can have it."""
 
     def __init__(self, node: ProvisionedNode) -> None:
-        if node.membership is None or not isinstance(node.membership.roster, CertifiedRoster):
-            raise InputError(MISSING_CERTIFICATES_TEXT)
+        if node.membership is None:
+            raise InputError("this node is an outsider, and has no guests")
         self.roster = node.membership.roster
         self.roster.get_utc_s = time.time
         self._node, self._membership = node, node.membership
@@ -151,7 +151,7 @@ class Delegate:
             )
         member, expiry_min_s = (
             stored.member._replace(team=member.team if team is None else team),
-            stored.expiry_s + 1,
+            stored.expiry_s + _RENEWAL_S_MIN,
         )
         delegation = next(
             (item for item in self._list_delegations() if member.short_address in item.addresses), None
@@ -210,19 +210,21 @@ class Delegate:
         """Nodes keep the certificate that lasts longest, so a renewal must end at `expiry_min_s` or later."""
         expiry_s = min(max(int(self.roster.time_s + lifetime_s), expiry_min_s), delegation.expiry_s)
         certificate = Certificate(member, self.roster.key_epoch, expiry_s, delegation=delegation)
-        data = self._certificates[member.short_address] = sign_certificate(certificate, self._node.identity)
+        data = self._certificates[member.short_address] = sign_successor(
+            self.roster, certificate, self._node.identity
+        )
         with convert_malformed_errors():
             self.roster.store_certificate(data)
         if self.roster.certificates.read_data(member.short_address) != data:
             raise InputError(f"{member.call_sign!r} lasts as long as the delegation, so it cannot be changed")
-        return certificate
+        return parse_certificate(data)
 
     def _encode_update_file(self) -> bytes:
         roster, membership = self.roster, self._membership
         guests = filter(None, map(roster.get_member, self._certificates))
         grant = KeyGrant(membership.district_key, membership.key_epoch)
         with convert_malformed_errors():  # A contact card can hold an invalid X25519 key.
-            return encode_certified_update_file(
+            return encode_update_file(
                 self._node.identity, roster, export_snapshot(roster), guests, grant, membership.group_secret
             )
 

@@ -13,8 +13,7 @@ from ridgemesh.node.directory import lock_directory
 from ridgemesh.node.files import convert_storage_errors, stage_directory, sync_directory, write_private_file
 from ridgemesh.node.key_files import read_key_file
 from ridgemesh.node.layout import NodeLayout
-from ridgemesh.provisioning.certified_district import read_copy_index
-from ridgemesh.provisioning.district import District, DistrictLayout
+from ridgemesh.provisioning.district import District, DistrictLayout, read_copy_index
 
 
 def index_node_directories(layout: DistrictLayout) -> dict[Path, bytes]:
@@ -80,7 +79,7 @@ def back_up_district(layout: DistrictLayout, destination: Path) -> None:
     _check_outside_district(layout, destination)
     paths = layout.authority_key, layout.roster, layout.settings, layout.update_file, *layout.service_units
     copy_index = (read_copy_index(layout) + 1) % AUTHORITY_COPY_COUNT
-    contents = {layout.copy_index.name: f"{copy_index}\n".encode()} if layout.certificates.exists() else {}
+    contents = {layout.copy_index.name: f"{copy_index}\n".encode(), layout.backup_mark.name: b""}
     existing_paths = [path for path in (*paths, layout.certificates) if path.exists()]
     _copy_files(layout.directory, existing_paths, destination, contents)
 

@@ -11,15 +11,34 @@ from ridgemesh.crypto.certificate import (
     Certificate,
     CertificateError,
     Delegation,
+    RefusalCause,
     parse_certificate,
     sign_certificate,
 )
+from ridgemesh.crypto.certificate_store import compute_fingerprint
 from ridgemesh.crypto.certified_roster import CertifiedRoster
 from ridgemesh.crypto.command_key import create_command_key_records, parse_command_key_record
 from ridgemesh.crypto.identity import KEY_BYTES, Identity
 from ridgemesh.crypto.roster import Member, Role
 from ridgemesh.crypto.snapshot import Snapshot, export_snapshot, import_snapshot, import_statement
 from ridgemesh.crypto.statement import CommandGrant, CommandKey, Entry, Revocation, sign_statement
+
+# A backup skips the keys that the original may have given to a device which is now being revoked.
+BACKUP_EPOCH_GAP = 64
+BACKUP_GENERATION_GAP = 8
+
+
+def sign_successor(roster: CertifiedRoster, certificate: Certificate, issuer: Identity) -> bytes:
+    """Nodes compare one-byte fingerprints, so that of a guest's renewal must differ from the stored one.
+
+    Another certificate has no field to spare, and is returned even with the same fingerprint.
+    """
+    stored_fingerprint = roster.certificates.get_fingerprint(certificate.member.short_address)
+    data = sign_certificate(certificate, issuer)
+    while certificate.is_guest and compute_fingerprint(data) == stored_fingerprint:
+        certificate = certificate._replace(expiry_s=certificate.expiry_s - 1)
+        data = sign_certificate(certificate, issuer)
+    return data
 
 
 def list_free_addresses(roster: CertifiedRoster, addresses: Iterable[int]) -> list[int]:
@@ -52,12 +71,14 @@ class Issuer:
         self.delegations = list(delegations)
         self._authority = authority
         self._copy_index = copy_index
+        self.is_backup = False  # It may lack statements of the original, until a merge or a new key.
 
     def export_snapshot(self) -> Snapshot:
         return export_snapshot(self.roster, tuple(item.encode() for item in self._list_valid_delegations()))
 
     def certify_member(self, member: Member, proof_key: bytes = b"", expiry_s: int = NO_EXPIRY) -> Member:
         """Give `member` a short address, or renew it if it has one."""
+        applicant = member
         if not member.short_address:
             member = member._replace(short_address=self._take_free_address(member.role))
         command_grant = b""
@@ -65,7 +86,13 @@ class Issuer:
             grant = self._create_command_entries(key.generation, [member], 0)[-1]
             command_grant = COMMAND_GRANT.pack(*grant[1:])
         certificate = Certificate(member, self.roster.key_epoch, expiry_s, proof_key, command_grant)
-        self.roster.store_certificate(sign_certificate(certificate, self._authority))
+        data = sign_successor(self.roster, certificate, self._authority)
+        is_ambiguous = compute_fingerprint(data) == self.roster.certificates.get_fingerprint(
+            member.short_address
+        )
+        if is_ambiguous and not applicant.short_address:
+            return self.certify_member(applicant, proof_key, expiry_s)
+        self.roster.store_certificate(data)
         return member
 
     def delegate_guests(self, coordinator: Member, guest_count: int, expiry_s: int) -> Delegation:
@@ -89,26 +116,21 @@ class Issuer:
         vars(self).pop("_free_addresses", None)
         return delegation
 
-    def replace_key(self, revoked_addresses: Iterable[int], utc_s: float) -> None:
-        key_epoch = self.roster.key_epoch + 1
+    def replace_key(self, revoked_addresses: Iterable[int], utc_s: float, key_epoch_min: int = 0) -> None:
+        key_epoch = max(self.roster.key_epoch + (BACKUP_EPOCH_GAP if self.is_backup else 1), key_epoch_min)
         self._sign_statement(
             [Revocation(address, key_epoch) for address in revoked_addresses], key_epoch, utc_s
         )
+        self.is_backup = False
 
     def complete_statement(self, utc_s: float) -> None:
         """Sign a statement unless every coordinator has the key of `command`."""
         if self._list_command_entries((), 0, utc_s):
             self._sign_statement([], self.roster.key_epoch, utc_s)
 
-    def migrate_roster(self, utc_s: float) -> None:
-        """Restate the changes of the serial roster, for the nodes that were off when they were published."""
-        roster, founding = self.roster, self.roster.founding
-        if roster.statements.current is None and founding.number > 1:
-            self._sign_statement([], founding.key_epoch, utc_s)
-
     def merge_roster(self, other: CertifiedRoster, utc_s: float) -> list[Member]:
         """Take in what a node has verified. Return the members whose short address was issued twice."""
-        own, conflicts = self.roster, []
+        own, conflicts, self.is_backup = self.roster, [], False
         own_entries, entries = (list(item.statements.generate_entries()) for item in (own, other))
         # The statement of the merge then has a grant for each coordinator. Others may need that statement.
         import_snapshot(own, Snapshot(certificates=tuple(other.certificates.list_data())), is_strict=False)
@@ -120,14 +142,21 @@ class Issuer:
             is_earlier and other.key_epoch <= own.key_epoch and set(entries) <= set(own_entries)
         ):
             self._sign_merge([entry for entry in entries if entry not in own_entries], other, utc_s)
+        # A node also keeps the revocations of a statement that a forked one has replaced.
+        key_epoch, get_epoch = max(own.key_epoch, other.key_epoch) + 1, own.statements.get_revocation_epoch
+        if revocations := [
+            Revocation(address, key_epoch)
+            for address, epoch in other.statements.list_revocations()
+            if get_epoch(address) < min(epoch, key_epoch)
+        ]:
+            self._sign_merge(revocations, other, utc_s)
         for data in other.certificates.list_data():
             try:
                 own.store_certificate(data)
-            except CertificateError:
+            except CertificateError as error:
                 member = parse_certificate(data).member
-                if member.short_address > len(own) and (
-                    holder := own.get_key_recipient(member.short_address)
-                ):
+                is_conflict = error.refusal is RefusalCause.CONFLICT and member.short_address > len(own)
+                if is_conflict and (holder := own.get_key_recipient(member.short_address)):
                     conflicts += [(data, member), (b"", holder)]
         if conflicts:
             key_epoch = max(own.key_epoch, other.key_epoch) + 1
@@ -160,12 +189,11 @@ class Issuer:
         generation_min: int = 0,
     ) -> None:
         roster, previous = self.roster, self.roster.statements.current
-        if previous is None:
-            entries = [*self._restate_founding_changes(utc_s), *entries]
         revoked = {entry.short_address for entry in entries if isinstance(entry, Revocation)}
         # Revocations come last, so that they are in the head.
         head, pages = sign_statement(
             self._authority,
+            roster.founding,
             previous,
             [*self._list_command_entries(revoked, generation_min, utc_s), *entries],
             number=merge_number or roster.number + 1,
@@ -175,20 +203,6 @@ class Issuer:
         )
         import_statement(roster, Snapshot(head, (*export_snapshot(roster).pages, *pages)))
         vars(self).pop("_free_addresses", None)
-
-    def _restate_founding_changes(self, utc_s: float) -> list[Entry]:
-        founding = self.roster.founding
-        entries: list[Entry] = []
-        for member in founding:
-            if member.is_revoked:
-                entries.append(Revocation(member.short_address, max(founding.key_epoch, 1)))
-            elif founding.is_added_member(member.short_address):
-                key = founding.find_proof_key(member.short_address)
-                self.certify_member(member, key.public_key if key else b"")
-        if founding.number > 1 and (command_key := founding.get_command_key()):
-            coordinators = map(founding.read_record, founding.list_short_addresses(Role.COORDINATOR))
-            entries[:0] = self._create_command_entries(command_key.generation, list(coordinators), utc_s)
-        return entries
 
     def _list_command_entries(self, revoked: Iterable[int], generation_min: int, utc_s: float) -> list[Entry]:
         """Return the entries after which each coordinator holds the command key, and no revoked one does."""
@@ -202,7 +216,7 @@ class Issuer:
             for holder in key.grants
         }
         if not holders <= coordinators:
-            generation, holders = generation + 1, set()
+            generation, holders = generation + (BACKUP_GENERATION_GAP if self.is_backup else 1), set()
         members = list(map(roster.read_record, sorted(coordinators - holders)))
         entries = self._create_command_entries(generation, members, utc_s)
         return entries[1:] if newest and newest.generation == generation else entries

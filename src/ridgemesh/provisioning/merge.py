@@ -1,4 +1,4 @@
-"""Joins two histories that one authority key signed, as happens after a backup is restored."""
+"""Joins two histories of a founding roster, which a release before 0.8.0 signed from a restored backup."""
 
 from collections.abc import Sequence
 from copy import copy
@@ -28,6 +28,7 @@ class MergeResult(NamedTuple):
     dropped_members: list[Member]  # Added there under a call sign that the continued history also issued.
     replacement_members: list[Member]  # A revocation by call sign may have been meant for these.
     conflicting_members: Sequence[Member] = ()  # Certified under one short address, and so revoked.
+    revoked_members: Sequence[Member] = ()  # Revoked only in the other history.
 
 
 def is_ancestor(roster: Roster, descendant: Roster) -> bool:

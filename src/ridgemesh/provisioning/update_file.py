@@ -1,4 +1,4 @@
-"""The file that leaves the authority: the signed roster, and the keys wrapped for each member."""
+"""The file that leaves the authority: the signed records, and the keys wrapped for each member."""
 
 import struct
 from collections.abc import Iterable
@@ -25,7 +25,7 @@ from ridgemesh.node.config import ENDPOINT_ROLES
 from ridgemesh.node.directory import DistrictCredentials
 from ridgemesh.node.files import read_binary_file
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 1  # Releases before 0.8.0 wrote it.
 CERTIFIED_FORMAT_VERSION = 2
 FILE_BYTES_MAX = 24 * 2**20
 
@@ -47,10 +47,10 @@ class _CertifiedContents(msgspec.Struct, array_like=True):
 
 
 class UpdateFile(NamedTuple):
-    roster: Roster
+    roster: CertifiedRoster
     wrapped_keys: dict[int, tuple[bytes, bytes]]  # Key grant and group secret, by short address.
     issuer_public_key: bytes
-    snapshot: Snapshot | None = None  # Only in format 2.
+    snapshot: Snapshot
 
     def get_wrapped_grant(self, short_address: int) -> bytes:
         return self.wrapped_keys.get(short_address, (b"",))[0]
@@ -67,7 +67,7 @@ class UpdateFile(NamedTuple):
             group_secret = cipher.decrypt_envelope(wrapped_secret) if is_endpoint else b""
         except MalformedPacketError as error:
             raise InputError("update file holds corrupt keys for this node; copy it again") from error
-        roster, snapshot = self.roster, self.snapshot.encode() if self.snapshot else b""
+        roster, snapshot = self.roster, self.snapshot.encode()
         return DistrictCredentials(
             roster.authority_public_key, grant.key, bytes(roster), group_secret, grant.epoch, snapshot
         )
@@ -82,17 +82,7 @@ def describe_roster(roster: Roster) -> str:
     return f"roster {roster.number} and key epoch {roster.key_epoch} (fingerprint {fingerprint})"
 
 
-def encode_update_file(authority: Identity, roster: Roster) -> bytes:
-    grant = KeyGrant(derive_district_key(authority, roster.key_epoch), roster.key_epoch)
-    group_secret, roster_bytes = derive_group_secret(authority), bytes(roster)
-    parts = [_HEADER.pack(_MAGIC, authority.public_key, len(roster_bytes)), roster_bytes]
-    for member in roster:
-        keys = (b"", b"") if member.is_revoked else _wrap_keys(authority, member, grant, group_secret)
-        parts.append(_MEMBER_KEYS.pack(*keys))
-    return b"".join(parts)
-
-
-def encode_certified_update_file(
+def encode_update_file(
     issuer: Identity,
     roster: CertifiedRoster,
     snapshot: Snapshot,
@@ -106,6 +96,13 @@ def encode_certified_update_file(
         roster.authority_public_key, bytes(roster), snapshot, roster.own_short_address, keys
     )
     return _CERTIFIED_MAGIC + msgspec.msgpack.encode(contents)
+
+
+def encode_district_update(authority: Identity, roster: CertifiedRoster, snapshot: Snapshot) -> bytes:
+    """Return the authority's file, which has the keys for every member."""
+    grant = KeyGrant(derive_district_key(authority, roster.key_epoch), roster.key_epoch)
+    members = (member for member in roster if not member.is_revoked)
+    return encode_update_file(authority, roster, snapshot, members, grant, derive_group_secret(authority))
 
 
 def _wrap_keys(issuer: Identity, member: Member, grant: KeyGrant, group_secret: bytes) -> tuple[bytes, bytes]:
@@ -139,14 +136,16 @@ def parse_update_file(data: bytes) -> UpdateFile:
     if data.startswith(_CERTIFIED_MAGIC):
         return _parse_certified_file(data[len(_CERTIFIED_MAGIC) :])
     if len(data) < _HEADER.size or not data.startswith(_MAGIC):
-        raise InputError(f"not a version {FORMAT_VERSION} update file")
+        raise InputError(
+            f"not a version {FORMAT_VERSION} update file, nor one of version {CERTIFIED_FORMAT_VERSION}"
+        )
     _, authority_public_key, roster_bytes = _HEADER.unpack_from(data)
     keys_offset = _HEADER.size + roster_bytes
     roster = Roster(data[_HEADER.size : keys_offset], authority_public_key)
     if len(data) != (expected_bytes := keys_offset + len(roster) * _MEMBER_KEYS.size):
         raise InputError(f"update file has {len(data)} bytes, expected {expected_bytes}")
     keys = dict(enumerate(_MEMBER_KEYS.iter_unpack(data[keys_offset:]), 1))
-    return UpdateFile(roster, keys, authority_public_key)
+    return UpdateFile(CertifiedRoster(roster), keys, authority_public_key, Snapshot())
 
 
 def read_update_file(path: Path) -> UpdateFile:

@@ -8,7 +8,7 @@ from support.simulation import call_node, create_chain
 from ridgemesh.incident.sos import SosService
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, MessageStatus
 from ridgemesh.node.updates.key_schedule import KEY_SWITCH_AGE_S
-from ridgemesh.node.updates.messages import UpdateType
+from ridgemesh.node.updates.messages import CHUNK_HEADER, UpdateType
 from ridgemesh.testbed.sim.authority import create_issuer
 
 
@@ -46,7 +46,7 @@ def test_revoked_device_with_modified_software_never_gets_the_key(name, monkeypa
     district = CertifiedDistrict(["handheld0"])
     updater = district.start_member("handheld0").node.updater and district.nodes[name].node.updater
     monkeypatch.setattr(updater, "_is_revoked", lambda: False)
-    monkeypatch.setattr(updater, "_is_key_recipient", lambda: True)
+    monkeypatch.setattr(updater.roster, "get_key_recipient", updater.roster.read_record)
     district.revoke_members(name)
     district.simulation.advance_time(2 * 3600)
     node = district.nodes[name]
@@ -63,7 +63,7 @@ def test_next_key_excludes_an_expired_guest(monkeypatch):
     district = CertifiedDistrict(["handheld0"])
     district.recertify_member("handheld0", district.utc_s + 60)
     updater = district.start_member("handheld0").node.updater
-    monkeypatch.setattr(updater, "_is_key_recipient", lambda: True)
+    monkeypatch.setattr(updater.roster, "get_key_recipient", updater.roster.read_record)
     district.simulation.advance_time(120)
     district.revoke_members()
     district.simulation.advance_time(3600)
@@ -116,6 +116,17 @@ def test_forged_answers_on_the_radio_do_not_keep_a_revocation_from_a_gateway(mes
         attacker._radio_updates._encode_frame(gateway.host.membership.short_address, message), 20
     )
     district.revoke_members("handheld2")
+
+    district.simulation.wait_until(lambda: gateway.host.membership.key_epoch == 1, 5)
+
+
+def test_forged_start_of_a_head_on_the_radio_does_not_keep_a_revocation_from_a_gateway():
+    district = CertifiedDistrict()
+    gateway, attacker = district.nodes["gateway1"], district.nodes["handheld2"].node
+    district.revoke_members("handheld2")
+    payload = CHUNK_HEADER.pack(2, 0, len(district.issuer.roster.statements.current.data)) + bytes(20)
+    message = attacker.updater.create_message(UpdateType.HEAD_CHUNK, payload)._replace(version=(2, 1))
+    gateway.host.receive_frame(attacker._radio_updates._encode_frame(0, message), 20)
 
     district.simulation.wait_until(lambda: gateway.host.membership.key_epoch == 1, 5)
 

@@ -179,7 +179,6 @@ def test_setting_that_a_trial_cannot_make_safe_is_refused(tmp_path, settings, ex
 @pytest.mark.slow
 def test_real_gateway_restarts_with_a_new_setting(tmp_path, monkeypatch):
     monkeypatch.chdir(tmp_path)
-    monkeypatch.setenv("RIDGEMESH_CERTIFICATES", "1")
     Path("roster.csv").write_text(ROSTER)
     with ExitStack() as stack:
         run_line(

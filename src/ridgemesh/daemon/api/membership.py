@@ -1,4 +1,4 @@
-"""The routes by which a roster update or a wrapped district key enters the network."""
+"""The routes by which a statement, certificates or a wrapped district key enters the network."""
 
 from typing import Any
 
@@ -20,7 +20,6 @@ def register_membership_routes(server: HttpServer, driver: NodeDriver) -> None:
         apply_data = {
             "update": updater.apply_update,
             "key": updater.apply_authority_grant,
-            "abandonment": updater.apply_abandonment,
             "snapshot": updater.apply_snapshot,
         }[item]
         data = parse_hexadecimal("hex", parse_body(request, MembershipRequest)["hex"])
@@ -37,4 +36,4 @@ def register_membership_routes(server: HttpServer, driver: NodeDriver) -> None:
             )
         return status
 
-    server.post(f"{API_PREFIX}/membership/<re:update|key|abandonment|snapshot:item>")(apply_item)
+    server.post(f"{API_PREFIX}/membership/<re:update|key|snapshot:item>")(apply_item)

@@ -1,4 +1,4 @@
-"""The statement, keys and certificates between gateways and coordinators, which all hold every certificate.
+"""Certificates between gateways and coordinators, which all hold every certificate.
 
 A *summary* has a digest of each block of certificates. A node whose own differs sends its *inventory* of that
 block, and gets the certificates that it lacks, followed by a summary that says where to continue.
@@ -13,11 +13,9 @@ from ridgemesh.core.errors import StorageError
 from ridgemesh.crypto.certificate import CertificateError, RefusalCause, parse_certificate
 from ridgemesh.crypto.certificate_store import CertificateStore
 from ridgemesh.crypto.register import ADDRESS_COUNT
-from ridgemesh.crypto.roster import Member, Role
-from ridgemesh.crypto.statement import HEAD_BYTES_MAX
-from ridgemesh.node.certificates.updater import StatementUpdater
-from ridgemesh.node.updates.backbone_distributor import BackboneDistributor
+from ridgemesh.node.updates.backbone_distributor import PEER_ROLES, BackboneDistributor
 from ridgemesh.node.updates.messages import UpdateMessage, UpdateType
+from ridgemesh.node.updates.updater import MembershipUpdater
 
 _BLOCK_SIZE = 256
 _BLOCK_COUNT = ADDRESS_COUNT // _BLOCK_SIZE
@@ -27,17 +25,13 @@ _BATCH_COUNT = 16  # They fit an uplink's send buffer several times.
 _SUMMARY_INTERVAL_S = 60.0
 _PUSH_DELAY_S = 0.5  # Merges the batches of one publication.
 _PULL_TIMEOUT_S = 5.0
-_PEER_ROLES = Role.GATEWAY, Role.COORDINATOR
 
 
 class BackboneExchange(BackboneDistributor):
     """It pulls from one peer at a time, so that each certificate crosses its uplink once."""
 
-    _updater: StatementUpdater
-
-    def __init__(self, updater: StatementUpdater, session: UplinkSession) -> None:
+    def __init__(self, updater: MembershipUpdater, session: UplinkSession) -> None:
         super().__init__(updater, session)
-        self._pushed_epoch = updater.roster.key_epoch
         self._summary_due_s = self._push_due_s = math.inf
         self._summary_count = 0
         self._pulled_peer, self._pull_deadline_s = 0, -math.inf
@@ -53,11 +47,14 @@ class BackboneExchange(BackboneDistributor):
 
     def handle_uplink_ready(self, now_s: float) -> None:
         super().handle_uplink_ready(now_s)
-        self._send_summaries(self._list_all_peers(), True)
-        self._summary_due_s = now_s + _SUMMARY_INTERVAL_S
+        if not self._certificates.is_empty:
+            self._send_summaries(self._list_all_peers(), True)
+            self._summary_due_s = now_s + _SUMMARY_INTERVAL_S
 
     def handle_membership_change(self, now_s: float) -> None:
         super().handle_membership_change(now_s)
+        if not self._certificates.is_empty:
+            self._summary_due_s = min(self._summary_due_s, now_s + _SUMMARY_INTERVAL_S)
         if self._known_digest != self._compute_digest():
             self._push_due_s = min(self._push_due_s, now_s + _PUSH_DELAY_S)
 
@@ -68,7 +65,7 @@ class BackboneExchange(BackboneDistributor):
             self._send_summaries(self._list_all_peers(), True)
         if now_s >= self._summary_due_s:
             self._summary_due_s, self._summary_count = now_s + _SUMMARY_INTERVAL_S, self._summary_count + 1
-            if not self._certificates.is_empty and (peers := self._list_all_peers()):
+            if peers := self._list_all_peers():
                 self._send_summaries([peers[self._summary_count % len(peers)]], False)
 
     def push_certificate(self, data: bytes) -> None:
@@ -85,8 +82,9 @@ class BackboneExchange(BackboneDistributor):
                 self._receive_inventory(peer, int.from_bytes(message.payload[:2]), message.payload[2:])
             case UpdateType.CERTIFICATE:
                 self._store_certificate(message.payload, now_s)
-            case UpdateType.REVOCATION_PAGE_REQUEST:
-                self._receive_request(peer, message, now_s)
+            case UpdateType.REQUEST if not self._certificates.is_empty:  # A peer with none sends no summary.
+                super()._receive_message(peer, message, now_s)
+                self._send_summaries([peer], False)
             case _:
                 super()._receive_message(peer, message, now_s)
 
@@ -104,7 +102,7 @@ class BackboneExchange(BackboneDistributor):
             return
         if is_new and is_announced:
             self._known_digest = self._compute_digest()
-        if is_new and member.role in _PEER_ROLES and member.short_address != self._own_short_address:
+        if is_new and member.role in PEER_ROLES and member.short_address != self._own_short_address:
             self._send_summaries([member.short_address], True)  # It may not know this node.
             self._send_message(member.short_address, updater.create_request())
 
@@ -155,40 +153,6 @@ class BackboneExchange(BackboneDistributor):
     def _compute_digest(self) -> int:
         return crc32(self._certificates.read_fingerprints(0, ADDRESS_COUNT))
 
-    def _list_all_peers(self) -> list[int]:
-        return [peer for role in _PEER_ROLES for peer in self._list_peers(role)]
-
-    def _introduce_self(self, peer: int) -> None:
-        """A peer can decrypt nothing else of a certified node until it has that node's certificate."""
-        if data := self._certificates.read_data(self._own_short_address):
-            message = self._updater.create_message(UpdateType.CERTIFICATE, data)
-            self._send_to_key(self._roster.read_record(peer).public_key, message, is_introduction=True)
-
-    def _receive_introduction(self, public_key: bytes, message: UpdateMessage, now_s: float) -> None:
+    def _receive_introduction(self, message: UpdateMessage, now_s: float) -> None:
         if message.message_type == UpdateType.CERTIFICATE:
             self._store_certificate(message.payload, now_s)
-
-    def _contact_peers(self, message: UpdateMessage) -> None:
-        for peer in self._list_all_peers():
-            if message.message_type != UpdateType.ADVERTISEMENT:
-                self._introduce_self(peer)
-            self._send_message(peer, message)
-
-    def _contact_revoked_peers(self) -> None:
-        roster = self._updater.roster
-        pushed_epoch, self._pushed_epoch = self._pushed_epoch, roster.key_epoch
-        for address, key_epoch in roster.statements.list_revocations():
-            peer = roster.read_record(address) if roster.has_record(address) else None
-            if key_epoch > pushed_epoch and peer and peer.role in _PEER_ROLES:
-                self._send_to_key(peer.public_key, self._updater.create_request())
-
-    def _create_revocation_chunk(
-        self, peer: Member, request: UpdateMessage, now_s: float
-    ) -> UpdateMessage | None:
-        return self._updater.create_statement_part(request, HEAD_BYTES_MAX)
-
-    def _request_next(self, peer: int, message: UpdateMessage) -> None:
-        self._send_message(peer, self._updater.create_request())
-
-    def _send_batch(self, peer: int, request: UpdateMessage) -> None:
-        """A statement has no batches."""

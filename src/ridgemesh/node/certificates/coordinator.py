@@ -1,11 +1,8 @@
-"""A coordinator that holds every certificate, and sends remote commands."""
+"""A coordinator that sends remote commands."""
 
 from typing import Any
 
 from ridgemesh.backbone.member_channel import Message, MessageType
-from ridgemesh.core.arena import Arena
-from ridgemesh.node.certificates.backbone_exchange import BackboneExchange
-from ridgemesh.node.certificates.updater import StatementUpdater
 from ridgemesh.node.context import NodeContext
 from ridgemesh.node.coordinator import CoordinatorNode
 from ridgemesh.node.health.trace import TRACE_RESULT, TraceResult
@@ -13,12 +10,8 @@ from ridgemesh.node.remote.commander import RemoteCommander
 
 
 class CertifiedCoordinatorNode(CoordinatorNode):
-    updater: StatementUpdater
-
     def __init__(self, context: NodeContext, now_s: float) -> None:
         super().__init__(context, now_s)
-        self.updater = StatementUpdater(context, Arena(StatementUpdater.STATE_BYTES), self, now_s)
-        self._updates = BackboneExchange(self.updater, self._session)
         self._commander = RemoteCommander(context, self._send_command)
 
     def start_command(self, address: bytes, settings: str, now_s: float) -> None:

@@ -8,7 +8,6 @@ from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.crypto.certificate import CertificateError, parse_certificate
 from ridgemesh.crypto.certificate_store import compute_fingerprint
 from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES, Member, Role
-from ridgemesh.node.certificates.backbone_exchange import BackboneExchange
 from ridgemesh.node.certificates.packets import (
     HINT_COUNT_MAX,
     CallSignLookup,
@@ -27,7 +26,7 @@ from ridgemesh.node.gateway import GatewayNode
 from ridgemesh.node.health.trace import TraceResult
 from ridgemesh.node.names import resolve_address
 from ridgemesh.node.remote.messages import MARKER, parse_endpoints
-from ridgemesh.node.updates.radio_distributor import compute_payload_bytes_max
+from ridgemesh.node.updates.messages import compute_payload_bytes_max
 from ridgemesh.radio.fragments import fragment_packet
 from ridgemesh.radio.wire.addresses import parse_addresses
 from ridgemesh.radio.wire.frame import PACKET_OVERHEAD_BYTES_MAX
@@ -42,11 +41,8 @@ _MASK_ADDRESS_COUNT = 256  # The handhelds of one block have different bits.
 
 
 class CertifiedGatewayNode(CertifiedRouterNode, GatewayNode):
-    updates: BackboneExchange
-
     def __init__(self, context: NodeContext, now_s: float) -> None:
         super().__init__(context, now_s)
-        self.updates = BackboneExchange(self.updater, self.boundary.channel.session)
         self._certificate_refill_s = self._verdict_refill_s = -math.inf  # When each share is unused again.
         self._verdict_mask = 0
         self._mask_expiry_s = -math.inf

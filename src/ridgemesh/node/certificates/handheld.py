@@ -27,12 +27,9 @@ from ridgemesh.node.certificates.packets import (
     encode_certificate_payload,
     parse_certificate_payload,
 )
-from ridgemesh.node.certificates.radio_distributor import StatementDistributor
-from ridgemesh.node.certificates.updater import StatementUpdater
 from ridgemesh.node.context import NodeContext
 from ridgemesh.node.handheld import HandheldNode
 from ridgemesh.radio.clock import compute_time_scale
-from ridgemesh.radio.wire.frame import parse_frame
 from ridgemesh.radio.wire.proofs import parse_aggregate_proof
 
 LOOKUP_GAP_S = 10.0  # Between two lookups of one handheld.
@@ -52,12 +49,6 @@ class _PendingLookup(NamedTuple):
 
 
 class CertifiedHandheldNode(HandheldNode):
-    UPDATER_TYPE = StatementUpdater
-    DISTRIBUTOR_TYPE = StatementDistributor
-
-    updater: StatementUpdater
-    _radio_updates: StatementDistributor
-
     def __init__(self, context: NodeContext, now_s: float) -> None:
         self._lookups: OrderedDict[int, _PendingLookup] = OrderedDict()  # By short address.
         self._held_packets: deque[tuple[Packet, set[int], float]] = deque(maxlen=_HELD_PACKET_COUNT_MAX)
@@ -72,14 +63,8 @@ class CertifiedHandheldNode(HandheldNode):
         self._fetch_members(self._list_coordinators, now_s)
 
     def receive_radio_frame(self, frame: bytes, margin_db: float | None, now_s: float) -> None:
-        distributor = self._radio_updates
-        distributor.has_stranded_emergency = self.messenger.is_emergency_awaiting_uplink()
+        self._radio_updates.has_stranded_emergency = self.messenger.is_emergency_awaiting_uplink()
         super().receive_radio_frame(frame, margin_db, now_s)
-        if distributor.has_stranded_emergency and not self.radio.has_uplink:
-            with suppress(MalformedPacketError):
-                fields = parse_frame(frame)
-                if fields.advertisement and fields.advertisement.has_uplink:
-                    distributor.probe_router(fields.sender, now_s)
 
     def get_timer(self) -> float:
         due_s = self._lookup_allowed_s if self.updater.roster.requested_call_sign else self._lookup_due_s

@@ -1,4 +1,4 @@
-"""The statement, the keys and neighbors' certificates over one radio hop.
+"""Neighbors' certificates over one radio hop, which a key grant, an SOS broadcast or a bundle needs.
 
 Any past member can forge these frames, so the state of an exchange stays here, where it cannot affect what a
 gateway requests on the backbone.
@@ -6,7 +6,6 @@ gateway requests on the backbone.
 
 import math
 
-from ridgemesh.node.certificates.updater import OFFER_MARK, StatementUpdater
 from ridgemesh.node.updates.messages import (
     CERTIFICATE_OFFSET,
     CERTIFICATE_REQUEST,
@@ -16,15 +15,14 @@ from ridgemesh.node.updates.messages import (
     UpdateType,
 )
 from ridgemesh.node.updates.radio_distributor import RadioDistributor
+from ridgemesh.node.updates.updater import OFFER_MARK
 
 _EMERGENCY_WINDOW_S = 3.0
 _PROBE_DELAY_S = 8.0  # A handheld that has the key has joined by then.
 
 
-class StatementDistributor(RadioDistributor):
+class CertificateDistributor(RadioDistributor):
     """A handheld that is cut off asks for the key first. Every other node asks for the statement first."""
-
-    _updater: StatementUpdater
 
     has_stranded_emergency = False  # This handheld has an emergency to send, and no gateway.
     _offer_offset: int | None = None  # In the own certificate, which the server has demanded.
@@ -32,10 +30,6 @@ class StatementDistributor(RadioDistributor):
     _certificate_server = 0  # That member, or a handheld that forwards for it.
     _is_fetching = False  # This node needs nothing but that certificate.
     _is_exchanging = False  # The last answer was about a certificate, and needs a further request.
-
-    def probe_router(self, router: int, now_s: float) -> None:
-        if self._is_router(router):
-            self.probe_neighbor(router, now_s)
 
     def probe_neighbor(self, neighbor: int, now_s: float) -> None:
         """Ask `neighbor` for a newer key or statement without waiting for its advertisement."""
@@ -56,11 +50,12 @@ class StatementDistributor(RadioDistributor):
     def handle_stale_neighbor(self, sender: int, now_s: float) -> None:
         """A new handheld has only the newest key, with which a router may not send yet."""
         super().handle_stale_neighbor(sender, now_s)
-        if self._is_handheld and self._updater.version[1] < self._membership.key_epoch:
-            self.probe_router(sender, now_s)
+        is_new = self._is_handheld and self._updater.version[1] < self._membership.key_epoch
+        if (is_new or self.has_stranded_emergency) and self._is_router(sender):
+            self.probe_neighbor(sender, now_s)
 
     def _start_requests(self, server: int, margin_db: float, now_s: float) -> bool:
-        if self._request_due_s < math.inf or self._updater.is_excluded:
+        if self._request_due_s < math.inf or self._membership.is_revoked:
             return False
         self._server, self._server_margin_db, self._server_epoch = server, margin_db, 0
         self._request_due_s, self._is_request_urgent = now_s + self._draw_delay_s(0, _PROBE_DELAY_S), True
@@ -80,7 +75,7 @@ class StatementDistributor(RadioDistributor):
                 if is_addressed:
                     self._updater.receive_certificate_chunk(sender, message.payload[NONCE_BYTES:], now_s)
                 payload = REQUEST.pack(OFFER_MARK, message.payload[:NONCE_BYTES])
-                return message._replace(message_type=UpdateType.EARLY_KEY_REQUEST, payload=payload)
+                return message._replace(message_type=UpdateType.KEY_REQUEST, payload=payload)
             case UpdateType.CERTIFICATE_CHUNK if not is_addressed and sender == self._certificate_server:
                 self._updater.receive_certificate_chunk(self._unknown_member, message.payload, now_s)
             case UpdateType.ADVERTISEMENT:
@@ -107,7 +102,7 @@ class StatementDistributor(RadioDistributor):
 
     def _take_request(self, now_s: float) -> UpdateMessage:
         updater, server, offset = self._updater, self._server, self._offer_offset
-        self._early_epoch, self._offer_offset, self._is_exchanging = 0, None, False
+        self._offer_offset, self._is_exchanging = None, False
         is_probe, is_first = self._server_margin_db == -math.inf, self._request_count == 0
         is_cut_off = self._is_handheld and (self._is_request_urgent or self.has_stranded_emergency)
         is_key_offered = self._server_epoch > self._membership.key_epoch

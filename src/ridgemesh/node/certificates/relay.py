@@ -5,8 +5,6 @@ from contextlib import suppress
 from ridgemesh.core.errors import MalformedPacketError, StorageError
 from ridgemesh.core.radio_packet import Packet, PacketKind
 from ridgemesh.node.certificates.packets import Presentation, parse_certificate_payload
-from ridgemesh.node.certificates.radio_distributor import StatementDistributor
-from ridgemesh.node.certificates.updater import StatementUpdater
 from ridgemesh.node.context import NodeContext
 from ridgemesh.node.relay import RelayNode, RouterNode
 from ridgemesh.node.remote.executor import CommandExecutor
@@ -14,12 +12,7 @@ from ridgemesh.node.remote.messages import MARKER
 
 
 class CertifiedRouterNode(RouterNode):
-    """What relays and gateways share: the statement, and remote commands."""
-
-    UPDATER_TYPE = StatementUpdater
-    DISTRIBUTOR_TYPE = StatementDistributor
-
-    updater: StatementUpdater
+    """What relays and gateways share: remote commands."""
 
     def __init__(self, context: NodeContext, now_s: float) -> None:
         self._executor = CommandExecutor(context, now_s)

@@ -64,11 +64,6 @@ _POLICIES: dict[int, _Policy] = {
     AlertEntryKind.INSTANCE: _Policy(600, 4),
     AlertEntryKind.RESTART: _Policy(600, 2),
 }
-_ABANDONED_TEXT = (
-    "This device was added in a roster that the authority has abandoned. Stop it, and run "
-    "`ridgemesh publish` on its directory with the newest update file. If that file revokes this device, "
-    "add it as a new member instead."
-)
 
 
 class AlertEntry(NamedTuple):
@@ -118,7 +113,6 @@ class AlertTable:
     ) -> None:
         self._handle_change = handle_change
         self.expiry_s = math.inf  # When `remove_obsolete_entries` is next due.
-        self.is_abandoned = False
         self._membership = membership
         self._is_handheld = membership.roster.get_role(membership.short_address) is Role.HANDHELD
         self._random = random
@@ -145,11 +139,6 @@ class AlertTable:
 
     def record_duplicate_device(self, now_s: float) -> None:
         self._add_own_entry(AlertEntryKind.DUPLICATE_DEVICE, 0, now_s)
-
-    def record_abandonment(self, now_s: float) -> None:
-        """Raise an alert that stays local, because this node's short address means nothing to others."""
-        self.is_abandoned = True
-        self._handle_change(now_s)
 
     def receive_entries(self, data: bytes, delay_max_s: float, now_s: float, *, is_from_radio: bool) -> None:
         """Merge the authenticated `data`, which a peer encoded at most `delay_max_s` ago."""
@@ -188,10 +177,6 @@ class AlertTable:
 
     def list_alerts(self) -> list[Alert]:
         alerts = []
-        if self.is_abandoned:
-            alerts.append(
-                Alert(kind="abandoned_roster", call_sign=self._membership.call_sign, text=_ABANDONED_TEXT)
-            )
         for entry in self._read_alerts():
             call_sign = self._membership.roster.get_call_sign(entry.subject)
             text = _POLICIES[entry.kind].alert_text.format(call_sign=call_sign or "A device")

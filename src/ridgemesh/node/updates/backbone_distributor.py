@@ -1,4 +1,4 @@
-"""Roster updates, keys and alerts between gateways and coordinators. A request also advertises a version.
+"""The statement, keys and alerts between gateways and coordinators. A request also advertises a version.
 
 Packets have the member channel's format, but a tag that members of every key epoch can verify. They bypass
 its replay windows and roster check, because a revoked node and a second device with this node's keys must be
@@ -7,7 +7,6 @@ reached too. journal/update-channel.md compares the options.
 
 import math
 from contextlib import suppress
-from functools import partial
 
 from ridgemesh.backbone.member_codec import (
     UINT32_RANGE,
@@ -23,17 +22,17 @@ from ridgemesh.backbone.session import UplinkSession
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.core.sizes import PUBLIC_KEY_BYTES
 from ridgemesh.crypto.identity import compute_address
-from ridgemesh.crypto.roster import Member, Role
-from ridgemesh.crypto.roster_changes import UPDATE_BYTES_MAX, encode_revocation, get_update
-from ridgemesh.crypto.roster_format import ChangeType
+from ridgemesh.crypto.roster import Role
+from ridgemesh.crypto.roster_changes import UPDATE_BYTES_MAX
 from ridgemesh.node.updates.address_probe import AddressProbe
-from ridgemesh.node.updates.messages import REQUEST_TYPES, KeyPhase, UpdateMessage, UpdateType, parse_message
+from ridgemesh.node.updates.messages import CHUNK_HEADER, KeyPhase, UpdateMessage, UpdateType, parse_message
 from ridgemesh.node.updates.updater import MembershipUpdater
 
 _POLL_INTERVAL_S = 60.0
 _PUSH_DELAY_S = 1.0  # Merges a series of updates.
 _DELAY_MAX_S = 1.0
-_BATCH_UPDATE_COUNT = 32  # They fit an uplink's send buffer several times.
+_PAYLOAD_BYTES = CHUNK_HEADER.size + UPDATE_BYTES_MAX  # Any head or roster update is one chunk.
+PEER_ROLES = Role.GATEWAY, Role.COORDINATOR
 _INTRODUCTION_ORIGIN = 0  # The sender's public key precedes the ciphertext.
 
 
@@ -49,10 +48,8 @@ class BackboneDistributor:
         self._roster = updater.membership.roster
         self._own_short_address = updater.membership.short_address
         self._pushed_state = self._get_state()
-        self._pushed_number = self._roster.number
+        self._pushed_epoch = self._roster.key_epoch
         self._poll_count = 0
-        self._batch_end_number = 0  # The roster number at which the requested batch ends.
-        self._is_added_member = self._roster.is_added_member(self._own_short_address)
         self._probe = AddressProbe(updater.alerts)
 
     @property
@@ -74,10 +71,9 @@ class BackboneDistributor:
         self._schedule_poll(now_s)
         if self._pushed_state != self._get_state():
             self._pushed_state = self._get_state()
-            self._batch_end_number = 0
             self._contact_revoked_peers()
             self._contact_peers(self._updater.create_request())
-        elif peers := self._list_peers(Role.GATEWAY) + self._list_peers(Role.COORDINATOR):
+        elif peers := self._list_all_peers():
             self._poll_count = (self._poll_count + 1) % len(peers)
             self._contact_peers(self._updater.create_advertisement())
             self._send_message(peers[-self._poll_count], self._updater.create_request())
@@ -101,13 +97,13 @@ class BackboneDistributor:
             with suppress(MalformedPacketError):
                 public_key = ciphertext[:PUBLIC_KEY_BYTES]
                 message = self._decrypt_message(public_key, stamp, ciphertext[PUBLIC_KEY_BYTES:])
-                self._receive_introduction(public_key, message, now_s)
+                self._receive_introduction(message, now_s)
             return
         member = self._roster.read_record(stamp.origin)
         with suppress(MalformedPacketError):
             message = self._decrypt_message(member.public_key, stamp, ciphertext)
             if member.is_revoked:
-                if response := self._create_revocation_chunk(member, message, now_s):
+                if response := self._updater.create_public_part(message, _PAYLOAD_BYTES):
                     self._send_to_key(member.public_key, response)
             else:
                 self._receive_message(member.short_address, message, now_s)
@@ -116,45 +112,9 @@ class BackboneDistributor:
         key = derive_pairwise_key(self._identity, public_key)
         return parse_message(decrypt_message(key, self._identity.address, stamp, ciphertext))
 
-    def _receive_introduction(self, public_key: bytes, message: UpdateMessage, now_s: float) -> None:
-        """Exchange only signed updates, because any past member can send this with a key of its choice."""
-        updater = self._updater
-        if updater.is_forked(message):  # The sender's short address may name another member here.
-            if message.message_type == UpdateType.ADVERTISEMENT:
-                self._send_to_key(public_key, updater.create_conflict(message.version[0]))
-            return
-        member, reply = self._roster.find_record(compute_address(public_key)), None
-        if member is None:
-            if message.version[0] <= self._roster.number or updater.is_excluded:
-                return
-            if message.message_type == UpdateType.ADVERTISEMENT or (
-                message.message_type == UpdateType.UPDATE_CHUNK
-                and updater.receive_response(_INTRODUCTION_ORIGIN, message, now_s)
-            ):
-                reply = updater.create_request()
-        elif message.message_type == UpdateType.REQUEST and message.version[0] < self._roster.number:
-            reply = (
-                self._create_revocation_chunk(member, message, now_s)
-                if member.is_revoked
-                else updater.create_response(member.short_address, message, UPDATE_BYTES_MAX, now_s)
-            )
-        if reply:
-            is_newly_listed = member is None and self._roster.find_member(compute_address(public_key))
-            self._send_to_key(public_key, reply, is_introduction=not is_newly_listed)
-
-    def _create_revocation_chunk(
-        self, peer: Member, request: UpdateMessage, now_s: float
-    ) -> UpdateMessage | None:
-        """Serve the updates up to the revocation of `peer`, so that it stops accepting messages."""
-        if request.message_type not in REQUEST_TYPES or self._updater.is_forked(request):
-            return None
-        revocation = encode_revocation(peer.short_address)
-        updates = map(
-            partial(get_update, self._roster), range(request.version[0] + 1, self._roster.number + 1)
-        )
-        if not any(update and update.startswith(revocation) for update in updates):
-            return None
-        return self._updater.create_response(peer.short_address, request, UPDATE_BYTES_MAX, now_s)
+    def _receive_introduction(self, message: UpdateMessage, now_s: float) -> None:
+        """Any past member can send `message`, with a key of its choice."""
+        raise NotImplementedError
 
     def _receive_message(self, peer: int, message: UpdateMessage, now_s: float) -> None:
         updater, may_request = self._updater, False
@@ -163,46 +123,26 @@ class BackboneDistributor:
                 self._probe.receive_probe(message.payload, now_s)
             case UpdateType.ALERTS:
                 updater.alerts.receive_entries(message.payload, _DELAY_MAX_S, now_s, is_from_radio=False)
-            case UpdateType.REQUEST | UpdateType.EARLY_KEY_REQUEST:
+            case UpdateType.REQUEST | UpdateType.PAGE_REQUEST:
                 self._receive_request(peer, message, now_s)
-            case UpdateType.BATCH_REQUEST:
-                self._send_batch(peer, message)
             case UpdateType.ADVERTISEMENT:
                 may_request = not updater.is_forked(message)
             case UpdateType.CONFLICT:
-                may_request = updater.receive_conflict(message, now_s)
-            case UpdateType.UPDATE_CHUNK:
-                may_request = updater.receive_response(peer, message, now_s) or updater.is_roster_blocked
+                updater.receive_conflict(peer, message, now_s)
             case _:
                 may_request = updater.receive_response(peer, message, now_s)
         if message.message_type == UpdateType.KEY_GRANT:  # This node may know a greater age than the peer.
             self._send_message(peer, updater.create_advertisement())
         if may_request and updater.is_behind(message):
-            self._request_next(peer, message)
-
-    def _request_next(self, peer: int, message: UpdateMessage) -> None:
-        """Only the peer whose chunk came first is asked for a batch."""
-        request = self._updater.create_request()
-        needs_updates = self._roster.number < message.version[0] and not self._updater.is_roster_blocked
-        if message.message_type == UpdateType.UPDATE_CHUNK and needs_updates:
-            if self._roster.number < self._batch_end_number:
-                return
-            self._batch_end_number = min(self._roster.number + _BATCH_UPDATE_COUNT, message.version[0])
-            request = request._replace(message_type=UpdateType.BATCH_REQUEST)
-        self._send_message(peer, request)
-
-    def _send_batch(self, peer: int, request: UpdateMessage) -> None:
-        for number in range(request.version[0] + 1, request.version[0] + 1 + _BATCH_UPDATE_COUNT):
-            if chunk := self._updater.create_chunk(number, 0, UPDATE_BYTES_MAX):
-                self._send_message(peer, chunk)
+            self._send_message(peer, updater.create_request())
 
     def _receive_request(self, peer: int, request: UpdateMessage, now_s: float) -> None:
         updater = self._updater
         if is_forked := updater.is_forked(request):
-            updater.handle_forked_peer(peer, request, now_s)
+            updater.handle_forked_peer(peer, now_s)
         if updater.is_behind(request) and not is_forked:
             self._send_message(peer, updater.create_request())
-        elif response := updater.create_response(peer, request, UPDATE_BYTES_MAX, now_s, UPDATE_BYTES_MAX):
+        elif response := updater.create_response(peer, request, _PAYLOAD_BYTES, now_s):
             self._send_message(peer, response)
         if alerts := updater.alerts.encode_alerts(now_s):  # The peer may have been offline.
             self._send_message(peer, updater.create_message(UpdateType.ALERTS, alerts))
@@ -232,24 +172,28 @@ class BackboneDistributor:
         self._poll_due_s = now_s + _POLL_INTERVAL_S if self._roster.number > 1 else math.inf
 
     def _contact_revoked_peers(self) -> None:
-        """Advertise this version to each gateway and coordinator that a new update has revoked."""
-        first_number, self._pushed_number = self._pushed_number + 1, self._roster.number
-        for update in filter(
-            None, map(partial(get_update, self._roster), range(first_number, self._roster.number + 1))
-        ):
-            if update[0] == ChangeType.REVOCATION:
-                peer = self._roster.read_record(int.from_bytes(update[1:3]))
-                if peer.role in (Role.GATEWAY, Role.COORDINATOR):
-                    self._send_to_key(peer.public_key, self._updater.create_request())
+        """Advertise this version to each gateway and coordinator that a new statement has revoked."""
+        roster = self._roster
+        pushed_epoch, self._pushed_epoch = self._pushed_epoch, roster.key_epoch
+        for address, key_epoch in roster.statements.list_revocations():
+            peer = roster.read_record(address) if roster.has_record(address) else None
+            if key_epoch > pushed_epoch and peer and peer.role in PEER_ROLES:
+                self._send_to_key(peer.public_key, self._updater.create_request())
 
     def _contact_peers(self, message: UpdateMessage) -> None:
-        """An added member also introduces itself, because a peer's roster may list no running node."""
-        introduction = self._updater.create_advertisement()
-        for peer in self._list_peers(Role.GATEWAY) + self._list_peers(Role.COORDINATOR):
-            public_key = self._roster.read_record(peer).public_key
-            self._send_to_key(public_key, message)
-            if self._is_added_member:
-                self._send_to_key(public_key, introduction, is_introduction=True)
+        for peer in self._list_all_peers():
+            if message.message_type != UpdateType.ADVERTISEMENT:
+                self._introduce_self(peer)
+            self._send_message(peer, message)
+
+    def _introduce_self(self, peer: int) -> None:
+        """A peer can decrypt nothing else of a certified node until it has that node's certificate."""
+        if data := self._roster.certificates.read_data(self._own_short_address):
+            message = self._updater.create_message(UpdateType.CERTIFICATE, data)
+            self._send_to_key(self._roster.read_record(peer).public_key, message, is_introduction=True)
+
+    def _list_all_peers(self) -> list[int]:
+        return [peer for role in PEER_ROLES for peer in self._list_peers(role)]
 
     def _list_peers(self, role: Role) -> list[int]:
         """Return the other members of `role`, starting after this node."""
@@ -257,8 +201,8 @@ class BackboneDistributor:
         return [peer for peer in addresses if peer > own] + [peer for peer in addresses if peer < own]
 
     def _send_message(self, peer: int, message: UpdateMessage) -> None:
-        if self._roster.get_signed_role(peer):  # Its updates end a false suspension.
-            self._send_to_key(self._roster.read_record(peer).public_key, message)
+        if member := self._roster.get_member(peer):
+            self._send_to_key(member.public_key, message)
 
     def _send_to_key(self, public_key: bytes, message: UpdateMessage, is_introduction: bool = False) -> None:
         # A hub drops a packet that equals an earlier one, so the session id and the counter are random.

@@ -5,37 +5,40 @@ from enum import IntEnum
 from typing import NamedTuple
 
 from ridgemesh.core.errors import MalformedPacketError
+from ridgemesh.core.ports import RadioParameters
 from ridgemesh.crypto.identity import KEY_BYTES
 from ridgemesh.crypto.roster import FINGERPRINT_BYTES
+from ridgemesh.radio.wire.frame import ITEM_PAYLOAD_BYTES_MAX, PACKET_OVERHEAD_BYTES_MAX
 
 NONCE_BYTES = 4
-REQUEST = struct.Struct(f">B{NONCE_BYTES}s")  # offset in the next update, nonce
-PAGE_REQUEST = struct.Struct(">HH")  # key epoch, lowest short address
+REQUEST = struct.Struct(f">B{NONCE_BYTES}s")  # offset in the next head or roster update, nonce
+PAGE_REQUEST = struct.Struct(">HH")  # index, start of the hash
 CERTIFICATE_OFFSET = struct.Struct(">H")
 CERTIFICATE_REQUEST = struct.Struct(">HH")  # short address, offset
-CHUNK_HEADER = struct.Struct(">HBB")  # number of the resulting roster, offset, size of the whole update
+CHUNK_HEADER = struct.Struct(">HBB")  # number of the statement or roster, offset, total size
 PREVIEW = struct.Struct(f">H{KEY_BYTES}s")  # handheld, masked key
-# The requester's roster number, and its fingerprint in the sender's history. An abandonment may follow.
+# The requester's roster number, and its fingerprint in the sender's history.
 CONFLICT_HEADER = struct.Struct(f">H{FINGERPRINT_BYTES}s")
 
 _HEADER = struct.Struct(f">BHH{FINGERPRINT_BYTES}s")
 _KEY_PHASE = struct.Struct(">4H")
+_FRAME_BYTES_MAX = PACKET_OVERHEAD_BYTES_MAX + ITEM_PAYLOAD_BYTES_MAX  # Any duty cycle's credit covers it.
+_FRAME_OVERHEAD_BYTES = 16  # All but a message's payload.
 
 
 class UpdateType(IntEnum):
     ADVERTISEMENT = 0
     REQUEST = 1
-    UPDATE_CHUNK = 2
+    HEAD_CHUNK = 2
     KEY_GRANT = 3
     CONFLICT = 4
     ALERTS = 5
     PROBE = 6
     KEY_PREVIEW = 7
-    BATCH_REQUEST = 8
-    EARLY_KEY_REQUEST = 9
-    EARLY_KEY_GRANT = 10
-    REVOCATION_PAGE_REQUEST = 11
-    REVOCATION_PAGE = 12
+    ROSTER_CHUNK = 8  # Of a change that a release before 0.8.0 has signed.
+    KEY_REQUEST = 9  # Even ahead of the statement.
+    PAGE_REQUEST = 11
+    PAGE = 12
     # Between neighbors, before a key grant.
     CERTIFICATE_DEMAND = 13
     CERTIFICATE_OFFER = 14
@@ -49,18 +52,14 @@ class UpdateType(IntEnum):
 
 REQUEST_TYPES: dict[int, struct.Struct] = {  # With the layout of the payload.
     UpdateType.REQUEST: REQUEST,
-    UpdateType.BATCH_REQUEST: REQUEST,
-    UpdateType.EARLY_KEY_REQUEST: REQUEST,
-    UpdateType.REVOCATION_PAGE_REQUEST: PAGE_REQUEST,
+    UpdateType.KEY_REQUEST: REQUEST,
+    UpdateType.PAGE_REQUEST: PAGE_REQUEST,
     UpdateType.CERTIFICATE_REQUEST: CERTIFICATE_REQUEST,
 }
 # The answers to a request for a key, which a node with the same version may give too.
-GRANT_TYPES = (
-    UpdateType.KEY_GRANT,
-    UpdateType.EARLY_KEY_GRANT,
-    UpdateType.CERTIFICATE_DEMAND,
-    UpdateType.CERTIFICATE_CHUNK,
-)
+GRANT_TYPES = (UpdateType.KEY_GRANT, UpdateType.CERTIFICATE_DEMAND, UpdateType.CERTIFICATE_CHUNK)
+# Every node in range uses these, whichever of them has asked.
+PUBLIC_TYPES = UpdateType.HEAD_CHUNK, UpdateType.PAGE, UpdateType.ROSTER_CHUNK
 
 
 class UpdateMessage(NamedTuple):
@@ -106,8 +105,12 @@ def parse_message(data: bytes) -> UpdateMessage:
         payload_bytes < 0
         or (data[0] in REQUEST_TYPES and payload_bytes != REQUEST_TYPES[data[0]].size)
         or (data[0] == UpdateType.KEY_PREVIEW and payload_bytes % PREVIEW.size)
-        or (data[0] == UpdateType.CONFLICT and payload_bytes < CONFLICT_HEADER.size)
+        or (data[0] == UpdateType.CONFLICT and payload_bytes != CONFLICT_HEADER.size)
     ):
         raise MalformedPacketError(f"update message has an invalid size of {len(data)} bytes")
     message_type, roster_number, key_epoch, fingerprint = _HEADER.unpack_from(data)
     return UpdateMessage(message_type, (roster_number, key_epoch), data[_HEADER.size :], fingerprint)
+
+
+def compute_payload_bytes_max(parameters: RadioParameters) -> int:
+    return min(parameters.mtu_bytes, _FRAME_BYTES_MAX) - _FRAME_OVERHEAD_BYTES

@@ -1,4 +1,4 @@
-"""Roster updates and keys over one radio hop: nodes advertise their version, and those behind it ask.
+"""The statement and keys over one radio hop: nodes advertise their version, and those behind it ask.
 
 The frames need no current key, mesh time or route, so a node rejoins however long it was away.
 """
@@ -8,27 +8,25 @@ import math
 from collections.abc import Callable
 
 from ridgemesh.core.errors import MalformedPacketError
-from ridgemesh.core.ports import RadioParameters
 from ridgemesh.crypto.roster import Role
 from ridgemesh.node.config import ROUTER_ROLES
 from ridgemesh.node.context import NodeContext
 from ridgemesh.node.updates.key_preview import KeyPreviewer
 from ridgemesh.node.updates.key_schedule import KEY_SWITCH_AGE_S
 from ridgemesh.node.updates.messages import (
-    CHUNK_HEADER,
     GRANT_TYPES,
+    PUBLIC_TYPES,
     REQUEST_TYPES,
     KeyPhase,
     UpdateMessage,
     UpdateType,
+    compute_payload_bytes_max,
     parse_key_phase,
     parse_message,
 )
 from ridgemesh.node.updates.updater import MembershipUpdater
 from ridgemesh.radio.clock import compute_time_scale
 from ridgemesh.radio.wire.frame import (
-    ITEM_PAYLOAD_BYTES_MAX,
-    PACKET_OVERHEAD_BYTES_MAX,
     TAG_BYTES,
     Frame,
     StandaloneType,
@@ -37,9 +35,6 @@ from ridgemesh.radio.wire.frame import (
 
 _NO_ADDRESS = 0
 _ADDRESS_BYTES = 2
-_FRAME_BYTES_MAX = PACKET_OVERHEAD_BYTES_MAX + ITEM_PAYLOAD_BYTES_MAX  # Any duty cycle's credit covers it.
-_FRAME_OVERHEAD_BYTES = 16  # All but a message's payload.
-_CHUNK_BYTES = 74  # Fills the smallest MTU.
 _ADVERTISEMENT_INTERVAL_MIN_S = 8.0
 _ADVERTISEMENT_INTERVAL_MAX_S = 300.0  # An idle handheld with an obsolete key waits for an advertisement.
 _TRANSITION_INTERVAL_S = 120.0  # The longest interval while the old key is still in use.
@@ -50,7 +45,6 @@ _RESPONSE_AIRTIME_SHARE = 0.3
 _CHUNK_DUTY_CYCLE_SHARE = 0.4  # Requests, advertisements, beacons and messages need the rest.
 _BOOT_CHUNK_SHARE = 0.2  # After a start, beacons and attachments need the credit first.
 _CHUNK_BURST_S = 180.0  # The time in which the duty cycle's credit fills.
-_UPDATE_COUNT_BEFORE_KEY_MAX = 8
 _ROUTER_WINDOW_S = 3.0
 _HANDHELD_WINDOW_MIN_S = 10.0
 _EXPEDITED_WINDOW_S = 45.0  # A cell of 20 handhelds needs this long for its key grants.
@@ -71,10 +65,6 @@ _ALERT_TAG_BYTES = 4
 _HOP_DELAY_MAX_S = 3.0
 _BACKOFF_UNIT_S = 2.0
 _BACKOFF_MAX_S = 60.0  # A revocation must spread during an overload too.
-
-
-def compute_payload_bytes_max(parameters: RadioParameters) -> int:
-    return min(parameters.mtu_bytes, _FRAME_BYTES_MAX) - _FRAME_OVERHEAD_BYTES
 
 
 def _append_alert_tag(district_key: bytes, entries: bytes) -> bytes:
@@ -119,8 +109,6 @@ class RadioDistributor:
         self._pending_requests: dict[bool, tuple[int, UpdateMessage]] = {}  # By whether it needs a chunk.
         self._chunk_allowed_s = now_s  # The duty cycle starts without credit.
         self._credit_full_s = now_s + 2 * _CHUNK_BURST_S
-        self._long_update_end_number = self._first_multipart_number = self._early_request_count = 0
-        self._early_epoch = 0  # That of a neighbor's key which must not wait for the updates before it.
         if not self._is_handheld:
             self.handle_membership_change(now_s)
         elif updater.version != self._advertised_version:  # No other node may have this version yet.
@@ -156,7 +144,9 @@ class RadioDistributor:
         if message.message_type == UpdateType.ALERTS:
             self._receive_alerts(frame.sender, message.payload, now_s)
         elif message.message_type == UpdateType.CONFLICT:
-            self._receive_conflict(frame.sender, message, is_addressed, margin_db or 0.0, now_s)
+            updater.receive_conflict(frame.sender, message, now_s)
+            if is_addressed:
+                self._server, self._request_due_s, self._request_count = _NO_ADDRESS, math.inf, 0
         elif updater.is_forked(message):
             self._receive_forked_message(frame.sender, message, is_addressed, now_s)
         elif self._is_behind(message) or (is_addressed and message.message_type in GRANT_TYPES):
@@ -185,7 +175,7 @@ class RadioDistributor:
         return self._updater.receive_response(sender, message, now_s)
 
     def _is_behind(self, message: UpdateMessage) -> bool:
-        return self._updater.is_behind(message) or self._updater.offers_early_key(message)
+        return self._updater.is_behind(message)
 
     def _receive_equal_message(self, sender: int, message: UpdateMessage, now_s: float) -> None:
         if sender == self._server and message.message_type == UpdateType.ADVERTISEMENT:
@@ -198,7 +188,6 @@ class RadioDistributor:
 
     def _stop_requests(self) -> None:
         self._server, self._request_due_s, self._is_request_urgent = _NO_ADDRESS, math.inf, False
-        self._first_multipart_number = 0
 
     def _has_common_keys(self, phase: KeyPhase) -> bool:
         """Return whether this node and a neighbor in `phase` surely accept each other's frames."""
@@ -231,7 +220,7 @@ class RadioDistributor:
         self._advertise_within((_ROUTER_WINDOW_S, _HANDHELD_WINDOW_MIN_S), now_s)
 
     def _advertise_within(self, delays_s: tuple[float, float], now_s: float) -> None:
-        if self._membership.roster.number > 1 and not self._updater.is_excluded:
+        if self._membership.roster.number > 1 and not self._membership.is_revoked:
             due_s = max(now_s + self._draw_delay_s(*delays_s), self._trigger_allowed_s)
             self._advertisement_due_s = min(self._advertisement_due_s, due_s)
             self._update_due_time()
@@ -264,10 +253,6 @@ class RadioDistributor:
 
     def _schedule_response(self, requester: int, request: UpdateMessage, earliest_s: float) -> None:
         """A relay's request replaces a handheld's, because a whole subtree waits for the answer."""
-        if request.message_type == UpdateType.EARLY_KEY_REQUEST and self._is_revoked_handheld(requester):
-            # It gets no key, and silence would look like a loss. The updates tell it of its revocation.
-            # A router gets no chunk instead, because it also sends this request while it cannot store one.
-            request = request._replace(message_type=UpdateType.REQUEST)
         is_for_chunk = (
             request.message_type == UpdateType.REQUEST and request.version[0] < self._membership.roster.number
         )
@@ -279,20 +264,12 @@ class RadioDistributor:
     def _is_router(self, short_address: int) -> bool:
         return self._membership.roster.get_role(short_address) in ROUTER_ROLES
 
-    def _is_revoked_handheld(self, short_address: int) -> bool:
-        roster = self._membership.roster
-        if not 0 < short_address <= len(roster):
-            return False
-        record = roster.read_record(short_address)
-        is_revoked = record.is_revoked or short_address in self._membership.pending_revocations
-        return is_revoked and record.role is Role.HANDHELD
-
     def _take_response(self, now_s: float) -> tuple[int, UpdateMessage | None]:
         """A key goes before a chunk, which can also wait for the duty cycle."""
         is_for_chunk = min(self._pending_requests)
         target, request = self._pending_requests.pop(is_for_chunk)
-        grant_bytes = compute_payload_bytes_max(self._parameters)
-        if message := self._updater.create_response(target, request, _CHUNK_BYTES, now_s, grant_bytes):
+        payload_bytes = compute_payload_bytes_max(self._parameters)
+        if message := self._updater.create_response(target, request, payload_bytes, now_s):
             airtime_s = self._parameters.get_airtime_s(len(self._encode_frame(target, message)))
             self._response_allowed_s = now_s + airtime_s / _RESPONSE_AIRTIME_SHARE
             if is_for_chunk:
@@ -312,20 +289,11 @@ class RadioDistributor:
     def _receive_forked_message(
         self, sender: int, message: UpdateMessage, is_addressed: bool, now_s: float
     ) -> None:
-        self._updater.handle_forked_peer(sender, message, now_s)
+        self._updater.handle_forked_peer(sender, now_s)
         if is_addressed:
             self._schedule_response(sender, message, now_s)
         elif message.message_type == UpdateType.ADVERTISEMENT and message.version < self._updater.version:
             self.handle_stale_neighbor(sender, now_s)
-
-    def _receive_conflict(
-        self, sender: int, message: UpdateMessage, is_addressed: bool, margin_db: float, now_s: float
-    ) -> None:
-        is_undone = self._updater.receive_conflict(message, now_s)
-        if is_undone or is_addressed:
-            self._server, self._request_due_s, self._request_count = _NO_ADDRESS, math.inf, 0
-        if is_undone:
-            self._receive_newer_message(sender, message, is_addressed, margin_db, now_s)
 
     def _receive_alerts(self, sender: int, payload: bytes, now_s: float) -> None:
         entries = payload[:-_ALERT_TAG_BYTES]
@@ -359,19 +327,12 @@ class RadioDistributor:
             self._router_expiry_s = now_s + _ADVERTISEMENT_INTERVAL_MAX_S * self._time_scale
         self._select_server(sender, message.version[1], margin_db)
         # Every node in range uses a chunk, whichever of them asked for it.
-        is_usable = is_addressed or message.message_type in updater.PUBLIC_TYPES
-        if message.version[0] > self._membership.roster.number + _UPDATE_COUNT_BEFORE_KEY_MAX:
-            self._long_update_end_number = message.version[0]
-            self._early_epoch = max(self._early_epoch, message.version[1])
-        if message.version[0] > self._membership.roster.number:
-            self._limit_updates_before_key(message)
+        is_usable = is_addressed or message.message_type in PUBLIC_TYPES
         is_useful = is_usable and self._receive_response(sender, message, now_s)
         # A long run of other nodes' chunks must not postpone a handheld's request for the key.
         is_key_awaited = self._is_handheld and message.version[1] > self._membership.key_epoch
         if is_useful and (is_addressed or not is_key_awaited):
             self._request_count, self._request_due_s = 0, math.inf
-        if is_useful and message.message_type == UpdateType.REVOCATION_PAGE:
-            self._early_request_count = 0
         if message.message_type == UpdateType.KEY_PREVIEW and updater.receive_preview(sender, message, now_s):
             self._request_count, self._request_due_s = 0, math.inf
         if not self._is_behind(message):
@@ -390,7 +351,7 @@ class RadioDistributor:
                 or not self._has_common_keys(parse_key_phase(message.payload))
             )
         ):
-            self._is_request_urgent, self._request_due_s, self._early_request_count = True, math.inf, 0
+            self._is_request_urgent, self._request_due_s = True, math.inf
         if self._request_due_s == math.inf:
             window_s = _ROUTER_WINDOW_S if is_addressed else self._compute_window_s(now_s)
             self._request_due_s = now_s + self._draw_delay_s(0, window_s) + self._draw_request_backoff_s()
@@ -406,52 +367,17 @@ class RadioDistributor:
         if not self._server or epoch_gain > 0 or is_stronger:
             self._server, self._server_margin_db, self._server_epoch = sender, margin_db, epoch
 
-    def _limit_updates_before_key(self, message: UpdateMessage) -> None:
-        """The key and the revocations are urgent, so they wait for only one update of several chunks."""
-        is_chunk = message.message_type == UpdateType.UPDATE_CHUNK
-        if self._parameters.duty_cycle_percent < 100:  # Even one chunk can wait for minutes.
-            self._early_epoch = max(self._early_epoch, message.version[1])
-        elif is_chunk and len(message.payload) == CHUNK_HEADER.size + _CHUNK_BYTES:
-            number, _, _ = CHUNK_HEADER.unpack_from(message.payload)
-            self._first_multipart_number = self._first_multipart_number or number
-            if number != self._first_multipart_number:
-                self._early_epoch = max(self._early_epoch, message.version[1])
-
     def _take_request(self, now_s: float) -> UpdateMessage:
-        server = self._server
         self._request_count += 1
         self._server_margin_db -= _FAILURE_PENALTY_DB  # Its response restores the margin.
         delay_s = self._draw_delay_s(_RESPONSE_TIMEOUT_S, _RESPONSE_TIMEOUT_S + self._compute_window_s(now_s))
         self._request_due_s = now_s + delay_s + self._draw_request_backoff_s()
         if self._request_count % _REQUESTS_PER_SERVER == 0:
             self._server, self._request_due_s = _NO_ADDRESS, math.inf
-        request = self._updater.create_request()
-        # A grant from a server that the roster lacks cannot be decrypted.
-        if self._early_epoch > self._updater.version[1] and self._membership.roster.get_role(server):
-            self._early_request_count += 1
-            # The other requests are for chunks, because the server may be unable to grant the key.
-            is_offered = self._server_epoch > self._updater.version[1] and self._early_request_count % 2 == 0
-            if is_offered or self._early_request_count.bit_count() == 1:
-                return self._updater.create_early_request(self._early_epoch)
-        else:
-            self._early_request_count = 0
-            self._request_due_s += self._compute_chunk_delay_s()
-        return request
-
-    def _compute_chunk_delay_s(self) -> float:
-        """Return how long a duty cycle delays each chunk of a long update. Earlier retries waste credit."""
-        duty_cycle = self._parameters.duty_cycle_percent / 100
-        if (
-            self._is_handheld
-            or duty_cycle == 1
-            or self._updater.version[1] < self._membership.roster.key_epoch
-        ):
-            return 0.0
-        airtime_s = self._parameters.get_airtime_s(_FRAME_OVERHEAD_BYTES + CHUNK_HEADER.size + _CHUNK_BYTES)
-        return airtime_s / (duty_cycle * _CHUNK_DUTY_CYCLE_SHARE)
+        return self._updater.create_request(is_resumed=True)
 
     def _take_advertisement(self, now_s: float) -> UpdateMessage | None:
-        if self._is_handheld and self._updater.is_excluded:
+        if self._is_handheld and self._membership.is_revoked:
             self._advertisement_due_s = self._idle_due_s = math.inf
             return None
         if self._is_handheld and self._server and now_s < self._router_expiry_s:  # A router is ahead of it.
@@ -478,8 +404,6 @@ class RadioDistributor:
             self._update_due_time()
         updater = self._updater
         is_new = updater.version != self._advertised_version
-        if self._server and updater.version[0] < self._long_update_end_number:
-            is_new = updater.version[1] != self._advertised_version[1]  # Its requests show the roster.
         if not self._is_handheld:
             is_new |= updater.phase != self._advertised_phase
         self._advertised_version, self._advertised_phase = updater.version, updater.phase

@@ -1,62 +1,57 @@
-"""Applies roster updates and new district keys to a running node, and serves them to other nodes."""
+"""Applies the statement, certificates and district keys to a running node, and serves them to others."""
 
 import hmac
 import math
 import struct
-from collections import OrderedDict
 from collections.abc import Iterable
 from copy import deepcopy
 from typing import Any, Protocol
 
 from ridgemesh.core.arena import Arena
-from ridgemesh.core.bounded import insert_bounded
 from ridgemesh.core.errors import MalformedPacketError, StorageError
+from ridgemesh.crypto.certificate import RefusalCause
 from ridgemesh.crypto.key_chain import (
     KEY_EPOCH_MAX,
     UNKNOWN_EPOCH,
-    WRAPPED_GRANT_BYTES,
     KeyAges,
     KeyGrant,
     derive_earlier_key,
-    encode_key_ages,
     mask_key,
     unwrap_grant,
     wrap_grant,
 )
 from ridgemesh.crypto.roster import Member, Role
-from ridgemesh.crypto.roster_changes import (
-    UPDATE_BYTES_MAX,
-    apply_update,
-    encode_revocation,
-    get_update,
-    undo_changes,
-)
-from ridgemesh.crypto.roster_format import ChangeType
+from ridgemesh.crypto.roster_changes import UPDATE_BYTES_MAX, apply_update, encode_revocation, get_update
+from ridgemesh.crypto.snapshot import import_snapshot, parse_snapshot
+from ridgemesh.crypto.statement import compute_page_hash
 from ridgemesh.node.config import ROUTER_ROLES
 from ridgemesh.node.context import NodeContext
+from ridgemesh.node.updates.admission import describe_admission
 from ridgemesh.node.updates.alerts import AlertTable
+from ridgemesh.node.updates.chunks import CertificateAssembler, encode_certificate_chunk
 from ridgemesh.node.updates.key_schedule import KEY_RETIREMENT_AGE_S, KEY_SWITCH_AGE_S, KeySchedule
 from ridgemesh.node.updates.membership_writer import MembershipWriter
 from ridgemesh.node.updates.messages import (
+    CERTIFICATE_OFFSET,
+    CERTIFICATE_REQUEST,
     CHUNK_HEADER,
     CONFLICT_HEADER,
     NONCE_BYTES,
     PAGE_REQUEST,
     PREVIEW,
     REQUEST,
-    REQUEST_TYPES,
     KeyPhase,
     UpdateMessage,
     UpdateType,
+    compute_payload_bytes_max,
     parse_key_phase,
 )
-from ridgemesh.node.updates.revocation_pages import encode_page, parse_page
+
+OFFER_MARK = 0xFF  # As the offset of a request, which no head or roster update reaches.
 
 _PREVIEW_EPOCH_COUNT_MAX = 3
-_GRANT_BYTES_MIN = 80  # Fills the smallest MTU, with 16 revoked short addresses.
-_UNLISTED_REVOCATIONS = 0xFF
-_LATER_CHUNK_COUNT_MAX = 1024
 _CHECKPOINT_INTERVAL_S = 300.0  # A restart discards at most this much of a key's age.
+_NOTIFICATION_DELAY_S = 0.1  # Merges the certificates of one batch into one change.
 
 
 def _list_stored_ages(schedule: KeySchedule, now_s: float) -> KeyAges:
@@ -76,13 +71,10 @@ class MembershipObserver(Protocol):
 class MembershipUpdater:
     """Changes `membership` in place, stores the change, and then calls `observer`.
 
-    A node passes a key on only if it knows every revocation that precedes it, either from its roster or from
-    the early grant that brought the key ahead of that roster.
+    A node grants a key only if it has the whole statement of its epoch, so no revoked member gets it.
     """
 
     STATE_BYTES = UPDATE_BYTES_MAX + AlertTable.STATE_BYTES
-
-    PUBLIC_TYPES: tuple[UpdateType, ...] = (UpdateType.UPDATE_CHUNK,)  # Every node in range uses these.
 
     phase: KeyPhase
     timer_s: float
@@ -92,22 +84,23 @@ class MembershipUpdater:
     ) -> None:
         assert context.membership is not None
         membership = self.membership = context.membership
+        self.roster = membership.roster
+        self.roster.get_utc_s = context.endpoint.get_utc_s if context.endpoint else context.get_utc_s
+        self.refusal: RefusalCause | None = None  # The last verdict of a gateway on this handheld.
         self.identity = context.identity
         self._observer = observer
         self._log_alerts = context.log_alerts
         self.alerts = AlertTable(membership, arena, context.random, self._handle_alert_change, now_s)
         self.expedited_until_s = -math.inf
-        self._key_timer_s = math.inf
+        self._key_timer_s = self._notification_due_s = math.inf
+        self._payload_bytes_max = compute_payload_bytes_max(context.radio_parameters)
+        self._is_phase_shared = False  # The last neighbor with this version uses only the newest key too.
         self.random = context.random
         self._nonce = b""
         self._buffer = arena.allocate_buffer("roster_update", UPDATE_BYTES_MAX)
-        self._undone_signature = b""  # That of the first roster of the history that this node has left.
         self._received_bytes = 0
-        self._unlisted_epoch = 0  # That of the last early grant with `_UNLISTED_REVOCATIONS`.
-        self._page_start_address = 0  # The revocations before that epoch are known up to this address.
         self._is_handheld, self._is_router = context.role is Role.HANDHELD, context.role in ROUTER_ROLES
-        self._writer = MembershipWriter(membership, self._is_router)
-        self._later_chunks: OrderedDict[tuple[int, int], bytes] = OrderedDict()  # By number and offset.
+        self._writer = MembershipWriter(membership)
         self._last_error: str | None = None
         first_key = derive_earlier_key(membership.district_key, membership.key_epoch)
         self.tag_key = hmac.digest(first_key, b"ridgemesh update tag 1", "sha256")
@@ -119,23 +112,19 @@ class MembershipUpdater:
         self._send_epoch_min = 0 if self._is_router else membership.key_epoch
         self._checkpoint_due_s = now_s + _CHECKPOINT_INTERVAL_S
         self._update_phase(now_s)
+        membership.is_revoked |= self._is_revoked()
+        self._notification_due_s = now_s if self.roster.statements.has_forked else math.inf
+        self._save_register(True, now_s)
 
     @property
     def version(self) -> tuple[int, int]:
-        """A key that is withheld or of unknown age does not count, so the node requests a grant."""
+        """A key that is withheld or of unknown age does not count, so the node requests a grant.
+
+        A new handheld needs the age of its key only while the district still uses an earlier one.
+        """
         membership = self.membership
-        has_key = membership.is_key_age_known and not membership.is_key_withheld
-        return membership.roster.number, membership.key_epoch if has_key else 0
-
-    @property
-    def is_excluded(self) -> bool:
-        """Whether the district's current roster lacks this node's short address, which ends its updates."""
-        return self.membership.is_revoked or self.alerts.is_abandoned
-
-    @property
-    def is_roster_blocked(self) -> bool:
-        """Whether this router has just failed to store a roster, and requests an early grant instead."""
-        return self._writer.is_roster_blocked
+        has_key = (membership.is_key_age_known or self._is_phase_shared) and not membership.is_key_withheld
+        return self.roster.number, membership.key_epoch if has_key else 0
 
     def list_district_keys(self) -> list[bytes]:
         """Return the accepted keys, starting with the one to send with."""
@@ -160,13 +149,11 @@ class MembershipUpdater:
 
     def is_behind(self, message: UpdateMessage) -> bool:
         """Return whether the sender has a roster, a key or a key's age that this node lacks."""
-        number, key_epoch = self.membership.roster.number, self.membership.key_epoch
-        if self.is_excluded or message.version[0] < number:
+        number, key_epoch = self.roster.number, self.membership.key_epoch
+        if self.membership.is_revoked or message.version[0] < number:
             return False
-        if self.is_roster_blocked:
-            # Another grant of `_unlisted_epoch` would not list the revocations either.
-            epoch = 0 if message.version[1] == self._unlisted_epoch else message.version[1]
-            message = message._replace(version=(number, epoch))
+        if message.version[0] == number and not self.roster.get_key_recipient(self.membership.short_address):
+            return False  # An expired guest follows the statement, but asks for no key.
         if message.version > self.version and message.version >= (number, key_epoch):
             return True
         if message.message_type != UpdateType.ADVERTISEMENT:
@@ -176,15 +163,11 @@ class MembershipUpdater:
             message.version == (number, key_epoch) and phase.is_ahead_of(self.phase)
         )
 
-    def offers_early_key(self, message: UpdateMessage) -> bool:
-        """Return whether the sender has a newer key, and an older roster that lists this node."""
-        membership, (number, epoch) = self.membership, message.version
-        roster = membership.roster
-        if self.is_excluded or number >= roster.number or epoch <= membership.key_epoch:
-            return False
-        entries = filter(None, map(roster.read_log_entry, range(number + 1, roster.number + 1)))
-        addition_count = sum(change_type == ChangeType.ADDITION for change_type, _, _ in entries)
-        return membership.short_address <= len(roster) - addition_count
+    def observe_advertisement(self, message: UpdateMessage) -> None:
+        membership = self.membership
+        if message.version[1] == membership.key_epoch:
+            is_age_unknown = self._is_handheld and not membership.is_key_age_known
+            self._is_phase_shared = is_age_unknown and parse_key_phase(message.payload) == self.phase
 
     def is_ahead(self, advertisement: UpdateMessage) -> bool:
         """Return whether the sender lacks something, given that this node is not behind it."""
@@ -196,67 +179,76 @@ class MembershipUpdater:
         return self._differs_from_history(message.version[0], message.fingerprint)
 
     def create_message(self, message_type: UpdateType, payload: bytes) -> UpdateMessage:
-        return UpdateMessage(message_type, self.version, payload, self.membership.roster.get_fingerprint())
+        return UpdateMessage(message_type, self.version, payload, self.roster.get_fingerprint())
 
     def create_advertisement(self) -> UpdateMessage:
         return self.create_message(UpdateType.ADVERTISEMENT, self.phase.encode())
 
-    def create_request(self) -> UpdateMessage:
-        """Ask for the rest of the next update or, if there is none, for the newest key."""
-        self._nonce = self._nonce or self.random.randbytes(NONCE_BYTES)
-        payload = REQUEST.pack(self._received_bytes, self._nonce)
-        message_type = UpdateType.EARLY_KEY_REQUEST if self.is_roster_blocked else UpdateType.REQUEST
-        return self.create_message(message_type, payload)
+    def create_request(self, is_resumed: bool = False) -> UpdateMessage:
+        """Ask for the next part of the roster or the statement, or else for the key.
 
-    def create_early_request(self, key_epoch: int) -> UpdateMessage:
-        """Ask for the key of `key_epoch` ahead of the roster, or for revocations that its grant omitted."""
-        if key_epoch == self._unlisted_epoch and self._needs_revocation_pages():
-            return self._create_page_request()
-        return self.create_request()._replace(message_type=UpdateType.EARLY_KEY_REQUEST)
+        Any past member can forge the first chunk on the radio, so only a request there `is_resumed`.
+        """
+        offset, missing_page = self._received_bytes * is_resumed, self.roster.statements.missing_page
+        if missing_page is None or offset:
+            return self.create_message(UpdateType.REQUEST, REQUEST.pack(offset, self._get_nonce()))
+        payload = PAGE_REQUEST.pack(missing_page[0], int.from_bytes(missing_page[1][:2]))
+        return self.create_message(UpdateType.PAGE_REQUEST, payload)
+
+    def create_key_request(self, offer_offset: int | None) -> UpdateMessage:
+        """Ask for the key even ahead of the statement, with the own certificate from `offer_offset` on."""
+        own_address = self.membership.short_address
+        if offer_offset is not None and (chunk := self._encode_chunk(own_address, offer_offset, NONCE_BYTES)):
+            return self.create_message(UpdateType.CERTIFICATE_OFFER, self._get_nonce() + chunk)
+        return self.create_message(UpdateType.KEY_REQUEST, REQUEST.pack(0, self._get_nonce()))
 
     def create_response(
-        self,
-        requester: int,
-        request: UpdateMessage,
-        chunk_bytes: int,
-        now_s: float,
-        grant_bytes: int = _GRANT_BYTES_MIN,
+        self, requester: int, request: UpdateMessage, payload_bytes: int, now_s: float
     ) -> UpdateMessage | None:
-        """Return what `requester` lacks next, or None. Only a member that is not revoked gets a key."""
-        membership, number = self.membership, request.version[0] + 1
+        """Return what `requester` lacks next, or None. A chunk has at most `payload_bytes`."""
         if self.is_forked(request):
-            return self.create_conflict(request.version[0])
-        if request.message_type not in REQUEST_TYPES.keys() - {UpdateType.CERTIFICATE_REQUEST}:
+            return self._create_conflict(request.version[0])
+        if request.message_type == UpdateType.CERTIFICATE_REQUEST:
+            address, offset = CERTIFICATE_REQUEST.unpack(request.payload)
+            is_served = self._is_handheld or address == self.membership.short_address
+            chunk = self._encode_chunk(address, offset, 0) if is_served else b""
+            return self.create_message(UpdateType.CERTIFICATE_CHUNK, chunk) if chunk else None
+        is_outdated = request.version[0] < self.roster.number
+        if request.message_type == UpdateType.KEY_REQUEST:
+            if request.version == self.version and request.payload[0] != OFFER_MARK:  # It is a probe.
+                return None
+            is_void = self.roster.has_record(requester) and not self.roster.get_key_recipient(requester)
+            is_outdated &= is_void or request.version[1] >= self.membership.key_epoch
+            request = request._replace(message_type=UpdateType.REQUEST, payload=b"\0" + request.payload[1:])
+        if is_outdated:
+            return self.create_public_part(request, payload_bytes)
+        if request.message_type != UpdateType.REQUEST:
             return None
-        if request.message_type == UpdateType.REVOCATION_PAGE_REQUEST:
-            return self._create_page(requester, request, grant_bytes)
-        offset, nonce = REQUEST.unpack(request.payload)
-        is_early = request.message_type == UpdateType.EARLY_KEY_REQUEST
-        if not is_early and (chunk := self.create_chunk(number, offset, chunk_bytes)):
-            return chunk
-        member = self._get_entitled_member(requester)
-        has_key = membership.key_epoch > 0 and not membership.is_key_withheld
-        is_requester_ahead = request.version > (membership.roster.number, membership.key_epoch)
-        if (
-            member is None
-            or not has_key
-            or (is_requester_ahead and request.version[1] >= membership.key_epoch)
-        ):
-            return None
-        message_type, prefix, grant = UpdateType.KEY_GRANT, b"", self._create_grant(now_s)
-        if is_early or membership.key_epoch > membership.roster.key_epoch:
-            free_bytes = grant_bytes - WRAPPED_GRANT_BYTES - len(encode_key_ages(grant.intermediate_ages))
-            message_type, prefix = UpdateType.EARLY_KEY_GRANT, self._encode_revocations(number, free_bytes)
-        payload = wrap_grant(self.identity, member.public_key, grant, nonce + prefix)
-        return self.create_message(message_type, prefix + payload)
+        return self._create_key_response(requester, request, now_s)
 
-    def create_chunk(self, number: int, offset: int, chunk_bytes: int) -> UpdateMessage | None:
-        """Return a part of the update that leads to roster `number`, or None if the log lacks it."""
-        update = get_update(self.membership.roster, number)
-        if update is None:
+    def create_public_part(self, request: UpdateMessage, payload_bytes: int) -> UpdateMessage | None:
+        """Return the next part of the founding roster or the statement. Past members may read both."""
+        statements, number, offset = self.roster.statements, request.version[0] + 1, 0
+        if number > self.roster.number:
             return None
-        payload = CHUNK_HEADER.pack(number, offset, len(update)) + update[offset : offset + chunk_bytes]
-        return self.create_message(UpdateType.UPDATE_CHUNK, payload)
+        if request.message_type == UpdateType.PAGE_REQUEST:
+            index, hash_prefix = PAGE_REQUEST.unpack(request.payload)
+            page = statements.read_page(index)
+            if page and int.from_bytes(compute_page_hash(page)[:2]) == hash_prefix:
+                return self.create_message(UpdateType.PAGE, page)
+        elif request.message_type == UpdateType.REQUEST:
+            offset = request.payload[0]
+        else:
+            return None
+        if data := get_update(self.roster.founding, number):
+            message_type = UpdateType.ROSTER_CHUNK
+        elif statements.current:
+            message_type, number, data = UpdateType.HEAD_CHUNK, statements.number, statements.current.data
+        else:
+            return None
+        offset = offset if offset < len(data) else 0
+        payload = CHUNK_HEADER.pack(number, offset, len(data)) + data[offset:]
+        return self.create_message(message_type, payload[:payload_bytes])
 
     def create_preview(self, handhelds: Iterable[int]) -> UpdateMessage:
         """Return the newest key, masked for each of `handhelds` that is not revoked."""
@@ -284,85 +276,98 @@ class MembershipUpdater:
         self._handle_change(now_s)
         return True
 
-    def handle_forked_peer(self, peer: int, message: UpdateMessage, now_s: float) -> None:
-        """Raise the alert for a `message` that `is_forked`, unless `create_response` can repair the peer."""
-        roster = self.membership.roster
-        is_peer_revoked = peer <= len(roster) and roster.get_role(peer) is None
-        if not (is_peer_revoked or self.is_excluded or roster.list_abandonments(message.version[0])):
+    def handle_forked_peer(self, peer: int, now_s: float) -> None:
+        """Raise the alert for a message that `is_forked`, unless either node is revoked."""
+        if not (self.roster.get_refusal(peer) or self.membership.is_revoked):
             self.alerts.record_fork(now_s)
 
-    def receive_conflict(self, message: UpdateMessage, now_s: float) -> bool:
-        """Handle a CONFLICT, whichever node it answers. Return whether it undid this node's roster."""
-        roster = self.membership.roster
-        number, fingerprint = CONFLICT_HEADER.unpack_from(message.payload)
-        if self.is_excluded or number != roster.number or not self._differs_from_history(number, fingerprint):
-            return False
-        try:
-            return self.apply_abandonment(message.payload[CONFLICT_HEADER.size :], now_s)
-        except MalformedPacketError:
-            self.alerts.record_fork(now_s)
-        except StorageError:  # The writer reports it until a write succeeds.
-            pass
-        return False
+    def receive_conflict(self, sender: int, message: UpdateMessage, now_s: float) -> None:
+        """Handle a CONFLICT, whichever node it answers."""
+        number, fingerprint = CONFLICT_HEADER.unpack(message.payload)
+        if number == self.roster.number and self._differs_from_history(number, fingerprint):
+            self.handle_forked_peer(sender, now_s)
 
     def receive_response(self, sender: int, message: UpdateMessage, now_s: float) -> bool:
-        """Handle a chunk, or a key grant addressed to this node. Return whether it was of use."""
+        """Handle a public part, or a key grant addressed to this node. Return whether it was of use."""
+        number = self.roster.number
         try:
-            if message.message_type == UpdateType.UPDATE_CHUNK:
-                return self._receive_chunk(message.payload, now_s)
-            if message.message_type == UpdateType.REVOCATION_PAGE and self._needs_revocation_pages():
-                return self._receive_page(message.payload, now_s)
-            member = self.membership.roster.get_member(sender)
-            if message.message_type == UpdateType.KEY_GRANT and member and self._nonce:
-                grant = unwrap_grant(self.identity, member.public_key, message.payload, self._nonce)
-                return self._apply_grant(grant, now_s)
-            if message.message_type == UpdateType.EARLY_KEY_GRANT and member and self._nonce:
-                return self._receive_early_grant(member, message.payload, now_s)
-        except (MalformedPacketError, struct.error) as error:
+            match message.message_type:
+                case UpdateType.HEAD_CHUNK | UpdateType.ROSTER_CHUNK:
+                    return self._receive_chunk(message, now_s)
+                case UpdateType.PAGE if self.roster.receive_page(message.payload):
+                    self._follow_statement(number, now_s)
+                    return True
+                case UpdateType.KEY_GRANT if self._nonce and (member := self.roster.get_member(sender)):
+                    grant = unwrap_grant(self.identity, member.public_key, message.payload, self._nonce)
+                    return self._apply_grant(grant, now_s)
+        except (MalformedPacketError, StorageError, struct.error) as error:
             self._last_error = str(error)
-        except StorageError:  # The writer reports it until a write succeeds.
-            pass
         return False
 
     def apply_update(self, update: bytes, now_s: float) -> None:
-        """Apply the next signed update, or raise `MalformedPacketError` or, at a router, `StorageError`."""
-        membership = self.membership
-        data = apply_update(membership.roster, update)
+        """Apply the next change of the founding roster, which a release before 0.8.0 has signed.
+
+        A statement is valid only for the last such roster. Raise `MalformedPacketError` or `StorageError`.
+        """
+        membership, number = self.membership, self.roster.number
+        data = apply_update(self.roster.founding, update)
         # A revoked node keeps its last roster, so that it still starts and its user can read the inbox.
         if update.startswith(encode_revocation(membership.short_address)):
             membership.is_revoked = True
             self._writer.save_revocation(update, now_s)
-            self._update_timer()
-            return
-        if self._undone_signature and update.endswith(self._undone_signature):
-            raise MalformedPacketError("update belongs to a history that the authority has abandoned")
-        self._replace_roster(data, now_s)
-        self._handle_change(now_s)
-
-    def apply_abandonment(self, abandonment: bytes, now_s: float) -> bool:
-        """Return to the common roster, or raise as `apply_update` does. Return False if it lacks the node."""
-        membership = self.membership
-        common_roster = undo_changes(membership.roster, abandonment)
-        if len(common_roster) < membership.short_address:
-            self.alerts.record_abandonment(now_s)
-            return False
-        self._undone_signature = membership.roster.get_signature(common_roster.number + 1)
-        self._replace_roster(bytes(common_roster), now_s)
-        membership.is_key_withheld, self._page_start_address = True, 0
-        self._handle_change(now_s)
-        return True
+        else:
+            self.roster.replace_founding(membership.store.save_roster(data) if membership.store else data)
+        self._follow_statement(number, now_s)
 
     def apply_snapshot(self, data: bytes, now_s: float) -> None:
-        raise MalformedPacketError(
-            "this node does not use certificates; restart it with RIDGEMESH_CERTIFICATES=1"
-        )
+        """Apply the records of an update file, or raise `MalformedPacketError` at the first bad one."""
+        number = self.roster.number
+        try:
+            import_snapshot(self.roster, parse_snapshot(data))
+        finally:
+            self.refusal = None
+            self._follow_statement(number, now_s)
 
     def apply_authority_grant(self, wrapped_grant: bytes, now_s: float) -> None:
-        """Apply this node's key from an update file, or raise as `apply_update` does."""
-        authority_public_key = self.membership.roster.authority_public_key
-        grant = unwrap_grant(self.identity, authority_public_key, wrapped_grant)
+        """Apply this node's key from an update file, or raise `MalformedPacketError`.
+
+        A guest's grant may be its delegate's. The chain of keys authenticates either.
+        """
+        try:
+            grant = unwrap_grant(self.identity, self.roster.authority_public_key, wrapped_grant)
+        except MalformedPacketError:
+            certificate = self.roster.certificates.get_certificate(self.membership.short_address)
+            delegation = certificate.delegation if certificate else None
+            if not (delegate := delegation and self.roster.get_member(delegation.delegate)):
+                raise
+            grant = unwrap_grant(self.identity, delegate.public_key, wrapped_grant)
         # The file may have been published at another node long ago.
         self._apply_grant(grant._replace(base_epoch=UNKNOWN_EPOCH), now_s)
+
+    def store_certificate(self, data: bytes, now_s: float) -> bool:
+        """Return whether `data` is new. Raise `CertificateError`, or `StorageError` if there is no room."""
+        if self._is_router and self._writer.error:  # It would stay in memory, beyond the state budget.
+            raise StorageError(f"cannot store a certificate: {self._writer.error}")
+        is_new = self.roster.store_certificate(data)
+        if is_new:
+            self._notification_due_s = min(self._notification_due_s, now_s + _NOTIFICATION_DELAY_S)
+        self._save_register(False, now_s)
+        return is_new
+
+    def receive_certificate_chunk(self, owner: int, chunk: bytes, now_s: float) -> bool:
+        """Return whether `chunk` continues the certificate of `owner`, or completes one that is new."""
+        try:
+            data = CertificateAssembler(self.roster.register).add_chunk(owner, chunk)
+            return not data or self.store_certificate(data, now_s)
+        except (MalformedPacketError, StorageError) as error:
+            self._last_error = str(error)
+            return False
+        finally:
+            self._save_register(False, now_s)
+
+    def count_certificate_bytes(self, owner: int) -> int:
+        """Return how much of the certificate of `owner` has arrived."""
+        return CertificateAssembler(self.roster.register).count_bytes(owner)
 
     def retry_writes(self, now_s: float) -> None:
         """Store what is only in memory now, instead of at the next scheduled attempt."""
@@ -372,7 +377,12 @@ class MembershipUpdater:
     def handle_timer(self, now_s: float) -> None:
         if now_s < self.timer_s:
             return
+        if now_s >= self._notification_due_s:
+            self._notification_due_s = math.inf
+            self._handle_change(now_s)
         self.alerts.remove_obsolete_entries(now_s)
+        if self.roster.statements.has_forked:  # The alert lasts until the merge.
+            self.alerts.record_fork(now_s)
         self._writer.handle_timer(now_s)
         self._advance_schedule(now_s)
 
@@ -385,133 +395,91 @@ class MembershipUpdater:
             "key_epoch": membership.key_epoch,
             "accepts_old_key": membership.base_epoch < max(membership.key_epoch, membership.roster.key_epoch),
             "is_revoked": membership.is_revoked,
+            "admission": describe_admission(self.roster, self.refusal),
+            "certificate_count": self.roster.certificates.count_certificates(1),
             "is_saved": self._writer.is_saved,
             "last_update_error": self._writer.error or self._last_error,
             "alerts": self.alerts.list_alerts(),
         }
 
     def _differs_from_history(self, number: int, fingerprint: bytes) -> bool:
-        return self.membership.roster.get_fingerprint(number) not in (b"", fingerprint)
+        return self.roster.get_fingerprint(number) not in (b"", fingerprint)
 
-    def create_conflict(self, number: int) -> UpdateMessage:
-        roster = self.membership.roster
-        # Several abandoned histories can have a roster `number`. The peer's retries try the others.
-        abandonment = self.random.choice(roster.list_abandonments(number) or [b""])
-        header = CONFLICT_HEADER.pack(number, roster.get_fingerprint(number))
-        return self.create_message(UpdateType.CONFLICT, header + abandonment)
+    def _create_conflict(self, number: int) -> UpdateMessage:
+        payload = CONFLICT_HEADER.pack(number, self.roster.get_fingerprint(number))
+        return self.create_message(UpdateType.CONFLICT, payload)
 
-    def _replace_roster(self, data: bytes, now_s: float) -> None:
-        try:
-            self._writer.replace_roster(data, now_s)
-        finally:
-            self._update_timer()
-        self._received_bytes = 0
-        self._update_pending_revocations()
+    def _get_nonce(self) -> bytes:
+        self._nonce = self._nonce or self.random.randbytes(NONCE_BYTES)
+        return self._nonce
 
-    def _update_pending_revocations(self, revocations: Iterable[int] = ()) -> None:
-        """Add `revocations`, or remove all once the roster has every change that precedes the key.
+    def _encode_chunk(self, short_address: int, offset: int, reserved_bytes: int) -> bytes:
+        data = self.roster.certificates.read_data(short_address)
+        return encode_certificate_chunk(data, offset, self._payload_bytes_max - reserved_bytes)
 
-        Only a member with the new key vouches for them, so they affect only grants and routing, which
-        such a member can disrupt anyway.
-        """
+    def _create_key_response(
+        self, requester: int, request: UpdateMessage, now_s: float
+    ) -> UpdateMessage | None:
         membership = self.membership
-        addresses = membership.pending_revocations.union(revocations) - {membership.short_address}
-        is_key_early = membership.key_epoch > membership.roster.key_epoch
-        membership.pending_revocations = addresses if is_key_early else frozenset()
-        if self._is_router:
-            membership.roster.suspended_addresses = membership.pending_revocations
+        is_requester_ahead = request.version > (self.roster.number, membership.key_epoch)
+        if (
+            membership.key_epoch == 0
+            or membership.is_key_withheld
+            or (is_requester_ahead and request.version[1] >= membership.key_epoch)
+        ):
+            return None
+        if member := self._get_entitled_member(requester):
+            nonce = request.payload[-NONCE_BYTES:]
+            grant = wrap_grant(self.identity, member.public_key, self._create_grant(now_s), nonce)
+            return self.create_message(UpdateType.KEY_GRANT, grant)
+        if requester <= len(self.roster) or self.roster.get_key_recipient(requester):
+            return None
+        payload = CERTIFICATE_OFFSET.pack(self.count_certificate_bytes(requester))
+        return self.create_message(UpdateType.CERTIFICATE_DEMAND, payload)
 
-    def _receive_chunk(self, payload: bytes, now_s: float) -> bool:
-        """A handheld keeps the later chunks that it overhears, so that it requests only those it missed."""
-        roster, (number, offset, _) = self.membership.roster, CHUNK_HEADER.unpack_from(payload)
-        if self._is_handheld and (number, offset) > (roster.number + 1, self._received_bytes):
-            insert_bounded(self._later_chunks, (number, offset), payload, _LATER_CHUNK_COUNT_MAX)
-        is_useful = self._apply_chunk(payload, now_s)
-        while payload := self._later_chunks.pop((roster.number + 1, self._received_bytes), b""):
-            self._apply_chunk(payload, now_s)
-        return is_useful
+    def _is_revoked(self) -> bool:
+        return self.roster.get_refusal(self.membership.short_address) is RefusalCause.REVOKED
 
-    def _apply_chunk(self, payload: bytes, now_s: float) -> bool:
-        number, offset, size_bytes = CHUNK_HEADER.unpack_from(payload)
-        data = payload[CHUNK_HEADER.size :]
-        end = offset + len(data)
-        if number != self.membership.roster.number + 1:
+    def _follow_statement(self, previous_number: int, now_s: float) -> None:
+        """A revoked node stops as soon as it knows, and so does not pass the statement on."""
+        self._save_register(True, now_s)
+        is_founder = self.membership.short_address <= len(self.roster)  # A roster update may have revoked it.
+        self.membership.is_revoked = self._is_revoked() or (is_founder and self.membership.is_revoked)
+        self.membership.is_key_withheld = self.membership.key_epoch > self.roster.key_epoch
+        if self.membership.is_revoked:
+            return
+        if self.roster.number != previous_number and self.roster.statements.has_forked:
+            self.alerts.record_fork(now_s)
+        self._handle_change(now_s)
+
+    def _save_register(self, is_durable: bool, now_s: float) -> None:
+        self._writer.save_register(self.roster.register, is_durable, now_s)
+        self._update_timer()
+
+    def _receive_chunk(self, message: UpdateMessage, now_s: float) -> bool:
+        number, offset, size_bytes = CHUNK_HEADER.unpack_from(message.payload)
+        data, previous_number = message.payload[CHUNK_HEADER.size :], self.roster.number
+        end, is_head = offset + len(data), message.message_type == UpdateType.HEAD_CHUNK
+        if number <= previous_number or not (is_head or number == previous_number + 1):
             return False
-        if size_bytes <= self._received_bytes:
-            self._received_bytes = 0  # An earlier chunk was forged.
-        if not offset <= self._received_bytes < end <= size_bytes <= UPDATE_BYTES_MAX:
+        if not (offset in (0, self._received_bytes) and offset < end <= size_bytes <= UPDATE_BYTES_MAX):
+            self._received_bytes = 0
             return False
-        self._buffer[offset:end] = data
-        self._received_bytes = end % size_bytes
-        if end == size_bytes:
+        self._buffer[offset:end], self._received_bytes = data, end % size_bytes
+        if end < size_bytes:
+            return True
+        if not is_head:
             self.apply_update(bytes(self._buffer[:end]), now_s)
+        elif self.roster.receive_head(bytes(self._buffer[:end])):
+            self._follow_statement(previous_number, now_s)
+        else:
+            return False
         return True
 
     def _get_entitled_member(self, short_address: int) -> Member | None:
-        # A member joins with the key of its epoch. One that lacks it is a revoked member in a merge.
-        if self.membership.roster.is_added_after_epoch(short_address, self.membership.key_epoch):
+        if self.roster.is_added_after_epoch(short_address, self.membership.key_epoch):
             return None
-        is_revoked = short_address in self.membership.pending_revocations
-        return None if is_revoked else self.membership.roster.get_member(short_address)
-
-    def _list_revocations(self, first_number: int) -> list[int]:
-        """Return the sorted short addresses of those revoked from roster `first_number` on."""
-        roster = self.membership.roster
-        entries = filter(None, map(roster.read_log_entry, range(first_number, roster.number + 1)))
-        addresses = {index for change_type, index, _ in entries if change_type == ChangeType.REVOCATION}
-        pending = self.membership.pending_revocations
-        addresses.update(
-            address for address in pending if address > len(roster) or roster.get_signed_role(address)
-        )
-        return sorted(addresses)
-
-    def _encode_revocations(self, first_number: int, free_bytes: int) -> bytes:
-        addresses = self._list_revocations(first_number)
-        if 1 + 2 * len(addresses) > free_bytes:
-            return bytes([_UNLISTED_REVOCATIONS])
-        return struct.pack(f">B{len(addresses)}H", len(addresses), *addresses)
-
-    def _needs_revocation_pages(self) -> bool:
-        membership = self.membership
-        is_key_early = self._unlisted_epoch == membership.key_epoch > membership.roster.key_epoch
-        return self._is_router and membership.is_key_withheld and is_key_early
-
-    def _create_page_request(self) -> UpdateMessage:
-        payload = PAGE_REQUEST.pack(self._unlisted_epoch, self._page_start_address)
-        return self.create_message(UpdateType.REVOCATION_PAGE_REQUEST, payload)
-
-    def _create_page(self, requester: int, request: UpdateMessage, page_bytes: int) -> UpdateMessage | None:
-        membership, (epoch, start_address) = self.membership, PAGE_REQUEST.unpack(request.payload)
-        has_key = epoch <= membership.key_epoch and not membership.is_key_withheld
-        if not (has_key and self._get_entitled_member(requester)):
-            return None
-        addresses = [item for item in self._list_revocations(request.version[0] + 1) if item >= start_address]
-        page = encode_page(membership.derive_district_key(epoch), request.encode(), addresses, page_bytes)
-        return self.create_message(UpdateType.REVOCATION_PAGE, page)
-
-    def _receive_page(self, payload: bytes, now_s: float) -> bool:
-        try:
-            self._page_start_address, addresses = parse_page(
-                self.membership.district_key, self._create_page_request().encode(), payload
-            )
-        except MalformedPacketError:  # An overheard chunk may have changed the roster since the request.
-            return False
-        self._update_pending_revocations(addresses)
-        self.membership.is_key_withheld = self._page_start_address != 0
-        self._handle_change(now_s)
-        return True
-
-    def _receive_early_grant(self, sender: Member, payload: bytes, now_s: float) -> bool:
-        (count,) = struct.unpack_from("B", payload)
-        addresses = None if count == _UNLISTED_REVOCATIONS else struct.unpack_from(f">x{count}H", payload)
-        offset = 1 + 2 * len(addresses or ())
-        grant = unwrap_grant(
-            self.identity, sender.public_key, payload[offset:], self._nonce + payload[:offset]
-        )
-        is_useful = self._apply_key(grant, addresses, now_s)
-        if is_useful and addresses is None and self.membership.is_key_age_known:
-            self._unlisted_epoch, self._page_start_address = grant.epoch, 0
-        return is_useful
+        return self.roster.get_key_recipient(short_address)
 
     def _create_grant(self, now_s: float) -> KeyGrant:
         key, epoch = self.membership.district_key, self.membership.key_epoch
@@ -521,15 +489,13 @@ class MembershipUpdater:
         return KeyGrant(key, epoch, ages[0][0], ages[-1][1], ages[1:-1])
 
     def _apply_grant(self, grant: KeyGrant, now_s: float) -> bool:
-        return grant.epoch <= self.membership.roster.key_epoch and self._apply_key(grant, (), now_s)
-
-    def _apply_key(self, grant: KeyGrant, revocations: Iterable[int] | None, now_s: float) -> bool:
         """Return whether `grant` had a key for this node, or changed its phase.
 
-        `revocations` are those before the key that this node's roster lacks, or None if they are unknown.
+        Only a handheld takes a key ahead of its statement, and it passes that key on to nobody.
         """
         membership = self.membership
-        if not membership.key_epoch <= grant.epoch <= KEY_EPOCH_MAX:
+        epoch_max = KEY_EPOCH_MAX if self._is_handheld else self.roster.key_epoch
+        if not membership.key_epoch <= grant.epoch <= epoch_max:
             return False
         if derive_earlier_key(grant.key, grant.epoch - membership.key_epoch) != membership.district_key:
             raise MalformedPacketError(f"key of epoch {grant.epoch} is not in the authority's chain")
@@ -547,9 +513,11 @@ class MembershipUpdater:
         membership.base_epoch, membership.key_ages = base_epoch, ages
         if not membership.is_key_age_known:
             self._boot_epoch = 0  # The provisioned key may have been published only just now.
-        membership.is_key_age_known, membership.is_key_withheld = is_age_known, revocations is None
+        membership.is_key_age_known, membership.is_key_withheld = (
+            is_age_known,
+            grant.epoch > self.roster.key_epoch,
+        )
         self._writer.save_key(now_s)
-        self._update_pending_revocations(revocations or ())
         membership.previewed_key = b""
         self._schedule, self._send_epoch_min = schedule, 0
         self._checkpoint_due_s = now_s + _CHECKPOINT_INTERVAL_S
@@ -588,6 +556,7 @@ class MembershipUpdater:
         send_epoch = schedule.find_epoch(KEY_SWITCH_AGE_S, now_s)
         boot_epoch = self._boot_epoch if now_s >= self._boot_retirement_s else 0
         membership.base_epoch = max(membership.base_epoch, base_epoch, boot_epoch)
+        self.roster.accepted_epoch_min = membership.base_epoch
         membership.send_epoch = max(membership.base_epoch, send_epoch, self._send_epoch_min)
         self.phase = KeyPhase(membership.base_epoch, base_epoch, send_epoch, membership.send_epoch)
         self._key_timer_s = schedule.find_next_change_s(now_s)
@@ -598,7 +567,11 @@ class MembershipUpdater:
     def _update_timer(self) -> None:
         checkpoint_due_s = self._checkpoint_due_s if self.membership.key_ages else math.inf
         self.timer_s = min(
-            self._key_timer_s, checkpoint_due_s, self.alerts.expiry_s, self._writer.retry_due_s
+            self._key_timer_s,
+            checkpoint_due_s,
+            self.alerts.expiry_s,
+            self._writer.retry_due_s,
+            self._notification_due_s,
         )
 
     def _handle_alert_change(self, now_s: float) -> None:

@@ -15,7 +15,7 @@ from ridgemesh.crypto.roster_format import NAME_BYTES_MAX
 from ridgemesh.crypto.stored_proof import ProofScheme, StoredProof
 from ridgemesh.node.config import ENDPOINT_ROLES
 from ridgemesh.node.directory import DistrictCredentials
-from ridgemesh.node.membership import Membership, are_certificates_enabled
+from ridgemesh.node.membership import Membership
 from ridgemesh.provisioning.issuer import Issuer
 from ridgemesh.radio.wire.addresses import get_address_rank
 from ridgemesh.testbed.scenario.model import Scenario
@@ -36,7 +36,7 @@ class ScenarioDistrict:
     district_key: bytes
     group_secret: bytes
     roster_bytes: bytes
-    roster: Roster
+    roster: CertifiedRoster
     identities: dict[str, Identity]  # By node name.
     short_addresses: dict[str, int]  # By node name; outsiders have none.
     added_addresses: set[bytes] = field(default_factory=set)  # Of the members that a run adds to `roster`.
@@ -65,25 +65,21 @@ class ScenarioDistrict:
             return None
         short_address = self.short_addresses[name]
         group_secret = self.group_secret if self.roster.get_role(short_address) in ENDPOINT_ROLES else b""
-        roster = copy(self.roster)
-        if isinstance(roster, CertifiedRoster):
-            # A founding member has no certificate yet. A later one is provisioned with all of them.
-            register = roster.register if short_address > len(roster) else None
-            roster = CertifiedRoster(roster.founding, register, short_address, bool(group_secret))
+        # A founding member has no certificate yet. A later one is provisioned with all of them.
+        register = copy(self.roster.register) if short_address > len(self.roster) else None
+        roster = CertifiedRoster(self.roster.founding, register, short_address, bool(group_secret))
         return Membership(roster, self.district_key, short_address, group_secret)
 
 
-def create_district(scenario: Scenario, certified_names: Sequence[str] | None = None) -> ScenarioDistrict:
-    """With `certified_names`, the district uses certificates, and those members are no founders."""
-    if certified_names is None and are_certificates_enabled():
-        certified_names = ()
+def create_district(scenario: Scenario, certified_names: Sequence[str] = ()) -> ScenarioDistrict:
+    """The members in `certified_names` are no founders."""
     random = create_random(scenario.seed, "district")
     authority = generate_identity(random)
     group_secret = random.randbytes(KEY_BYTES)
     identities = {name: generate_identity(random) for name in scenario.roles}
     member_names = [name for name, role in scenario.roles.items() if role is not Role.OUTSIDER]
     # Scenario files list teammates together; the roster must not reveal who is near whom.
-    member_names = [name for name in member_names if name not in (certified_names or ())]
+    member_names = [name for name in member_names if name not in certified_names]
     random.shuffle(member_names)
     member_names.sort(key=lambda name: get_address_rank(scenario.roles[name]))
     short_addresses = {name: index for index, name in enumerate(member_names, 1)}
@@ -102,15 +98,13 @@ def create_district(scenario: Scenario, certified_names: Sequence[str] | None = 
         if scenario.roles[name] in ENDPOINT_ROLES
     ]
     roster_bytes = sign_roster(authority, 1, members, proof_keys)
-    roster = Roster(roster_bytes, authority.public_key)
-    if certified_names is not None:
-        roster = CertifiedRoster(roster)
-        issuer = Issuer(authority, roster)
-        for name in certified_names:
-            role, identity = scenario.roles[name], identities[name]
-            proof_key = BlsKey(identity).public_key if role in ENDPOINT_ROLES else b""
-            member = create_member(0, identity.public_key, role, call_sign=_truncate_name(name))
-            short_addresses[name] = issuer.certify_member(member, proof_key).short_address
+    roster = CertifiedRoster(Roster(roster_bytes, authority.public_key))
+    issuer = Issuer(authority, roster)
+    for name in certified_names:
+        role, identity = scenario.roles[name], identities[name]
+        proof_key = BlsKey(identity).public_key if role in ENDPOINT_ROLES else b""
+        member = create_member(0, identity.public_key, role, call_sign=_truncate_name(name))
+        short_addresses[name] = issuer.certify_member(member, proof_key).short_address
     district_key = derive_district_key(authority, 0)
     return ScenarioDistrict(
         authority, district_key, group_secret, roster_bytes, roster, identities, short_addresses

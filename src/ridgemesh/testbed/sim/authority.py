@@ -1,16 +1,12 @@
 """Publication of roster changes in a simulated district."""
 
-from collections.abc import Iterable
 from copy import copy
 
 from ridgemesh.crypto.certified_roster import CertifiedRoster
 from ridgemesh.crypto.key_chain import KeyGrant, derive_district_key, wrap_grant
-from ridgemesh.crypto.roster import Roster
-from ridgemesh.crypto.roster_changes import get_update, parse_addition, sign_change, sign_command_key
+from ridgemesh.crypto.roster_changes import get_update, parse_addition
 from ridgemesh.crypto.roster_format import ChangeType
-from ridgemesh.node.certificates.updater import StatementUpdater
 from ridgemesh.provisioning.issuer import Issuer
-from ridgemesh.provisioning.update_file import encode_update_file, parse_update_file
 from ridgemesh.testbed.scenario.district import ScenarioDistrict
 from ridgemesh.testbed.sim.host import SimulatedHost
 
@@ -23,18 +19,8 @@ def publish_changes(district: ScenarioDistrict, host: SimulatedHost, *changes: b
     publish_roster(district, host, roster)
 
 
-def sign_changes(district: ScenarioDistrict, roster: Roster, *changes: bytes) -> None:
-    if isinstance(roster, CertifiedRoster):
-        _issue_changes(district, roster, changes)
-    else:
-        for change in changes:
-            sign_change(roster, district.authority, change)
-        sign_command_key(roster, district.authority)
-    district.added_addresses.update(m.address for m in roster if not district.is_member_address(m.address))
-
-
-def _issue_changes(district: ScenarioDistrict, roster: CertifiedRoster, changes: Iterable[bytes]) -> None:
-    """Sign the certificates and statements that have the effect of the serial `changes`."""
+def sign_changes(district: ScenarioDistrict, roster: CertifiedRoster, *changes: bytes) -> None:
+    """Sign the certificates and statements that have the effect of the encoded `changes`."""
     roster.own_short_address = 0
     issuer, revoked_addresses = Issuer(district.authority, roster), []
     for change in changes:
@@ -48,35 +34,27 @@ def _issue_changes(district: ScenarioDistrict, roster: CertifiedRoster, changes:
     if revoked_addresses:
         issuer.replace_key(revoked_addresses, roster.time_s)
     issuer.complete_statement(roster.time_s)
+    district.added_addresses.update(m.address for m in roster if not district.is_member_address(m.address))
 
 
-def publish_roster(district: ScenarioDistrict, host: SimulatedHost, roster: Roster) -> None:
-    assert host.node is not None and host.node.updater is not None
-    if isinstance(roster, CertifiedRoster):
-        publish_snapshot(district, host, Issuer(district.authority, roster))
-        return
-    updater = host.node.updater
-    for number in range(updater.membership.roster.number + 1, roster.number + 1):
-        updater.apply_update(get_update(roster, number) or b"", host.now_s)
-    update_file = parse_update_file(encode_update_file(district.authority, roster))
-    updater.apply_authority_grant(update_file.get_wrapped_grant(updater.membership.short_address), host.now_s)
-    host.schedule_timer()
+def publish_roster(district: ScenarioDistrict, host: SimulatedHost, roster: CertifiedRoster) -> None:
+    publish_snapshot(district, host, Issuer(district.authority, roster))
 
 
 def create_issuer(district: ScenarioDistrict) -> Issuer:
-    """Return the authority of a district with certificates. The checks keep the roster of the start."""
-    roster = copy(district.roster)
-    assert isinstance(roster, CertifiedRoster)
-    return Issuer(district.authority, roster)
+    """Return the authority of `district`. The checks keep the roster of the start."""
+    return Issuer(district.authority, copy(district.roster))
 
 
 def publish_snapshot(district: ScenarioDistrict, host: SimulatedHost, issuer: Issuer) -> None:
     """Apply the statement, the certificates and the key of `issuer` as `ridgemesh publish` does."""
-    assert host.node is not None and isinstance(host.node.updater, StatementUpdater)
+    assert host.node is not None and host.node.updater is not None
     updater, epoch = host.node.updater, issuer.roster.key_epoch
     district.added_addresses.update(
         m.address for m in issuer.roster if not district.is_member_address(m.address)
     )
+    for number in range(updater.roster.number + 1, issuer.roster.founding.number + 1):
+        updater.apply_update(get_update(issuer.roster.founding, number) or b"", host.now_s)
     updater.apply_snapshot(issuer.export_snapshot().encode(), host.now_s)
     grant = KeyGrant(derive_district_key(district.authority, epoch), epoch)
     updater.apply_authority_grant(

@@ -42,7 +42,7 @@ class Simulator:
         trace_file: TextIO | None = None,
         is_plain_tnc: bool = False,
         node_factory: NodeFactory = create_node,
-        certified_names: Sequence[str] | None = None,
+        certified_names: Sequence[str] = (),
     ) -> None:
         self.scenario = scenario = configure_radio(scenario, is_plain_tnc)
         self.district = create_district(scenario, certified_names)
