@@ -59,11 +59,11 @@ def test_fork_is_reported_and_a_merge_excludes_the_revoked_device(
     revoke_node(simulation, lost, base)
     additions = [create_addition(Role.HANDHELD, f"New {index}") for index in range(addition_count)]
     publish_changes(simulation.district, second.host, *additions, *[KEY_REPLACEMENT] * addition_count)
+    rosters = [copy(node.host.membership.roster) for node in (second, base)]
     simulation.wait_until(lambda: all(map(list_alerts, [*simulation.coordinators, second])), timeout_s=300)
     simulation.advance_time(2 * 3600)
     assert [kind for kind, _ in list_alerts(base)] == ["forked_roster"]
 
-    rosters = [second.host.membership.roster, base.host.membership.roster]
     roster = publish_merge(simulation, base, *rosters[:: -1 if is_revocation_abandoned else 1])
     nodes = [node for node in simulation.nodes.values() if node is not lost]
     simulation.wait_until(

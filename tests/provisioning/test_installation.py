@@ -7,11 +7,11 @@ from pathlib import Path
 import pytest
 from support.commands import read_tree, run_line
 from support.processes import create_identity
+from support.serial_rosters import write_serial_changes
 
 from ridgemesh.crypto.roster import Role, create_member
 from ridgemesh.crypto.roster_changes import encode_addition
 from ridgemesh.node.directory import load_node, lock_directory
-from ridgemesh.provisioning.district import open_district
 
 
 def read_secrets(directory):
@@ -97,9 +97,8 @@ def test_team_cell_with_only_a_dash_is_blank():
 
 
 def test_dash_team_of_an_earlier_release_takes_no_new_member_and_conflicts_with_no_row(nodes_directory):
-    with open_district(Path("d")) as district:
-        member = create_member(0, create_identity("Old").public_key, Role.HANDHELD, "Old", "-")
-        district._commit_roster(district._sign_changes([encode_addition(member)]))
+    member = create_member(0, create_identity("Old").public_key, Role.HANDHELD, "Old", "-")
+    write_serial_changes(encode_addition(member))
     Path("roster.csv").write_text("call sign,role,team\nNorth,gateway,-\nOld,handheld,\nNew,handheld,\n")
     assert run_line("district add d roster.csv").count("Added") == 1
     assert "already a member" in run_line("district add d roster.csv")
@@ -109,9 +108,8 @@ def test_dash_team_of_an_earlier_release_takes_no_new_member_and_conflicts_with_
 
 @pytest.mark.parametrize("dash", ["\N{EN DASH}", "\N{EM DASH}", "\N{MINUS SIGN}", "\N{EM DASH} -"])
 def test_unicode_dash_is_blank_in_new_rows_and_matches_an_existing_team(nodes_directory, dash):
-    with open_district(Path("d")) as district:
-        member = create_member(0, create_identity("Old").public_key, Role.HANDHELD, "Old", dash)
-        district._commit_roster(district._sign_changes([encode_addition(member)]))
+    member = create_member(0, create_identity("Old").public_key, Role.HANDHELD, "Old", dash)
+    write_serial_changes(encode_addition(member))
     Path("roster.csv").write_text(
         f"call sign,role,team\nOld,handheld,{dash}\nNew,handheld,{dash}\nDog,handheld,K{dash}9\n", "utf-8"
     )

@@ -52,7 +52,8 @@ def test_nodes_with_different_parts_of_the_changes_converge(mtu_bytes, has_state
     nodes = [node for node in simulation.nodes.values() if node not in revoked]
     simulation.wait_until(lambda: {node.host.membership.roster.number for node in nodes} == {roster.number})
     assert {bytes(node.host.membership.roster) for node in nodes} == {bytes(roster)}
-    assert lost.host.membership.is_revoked and not any(map(list_alerts, nodes))
+    simulation.wait_until(lambda: lost.host.membership.is_revoked, timeout_s=300)
+    assert not any(map(list_alerts, nodes))
     assert_text_is_delivered(simulation, member, base)
 
 

@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from ridgemesh.core.errors import InputError
+from ridgemesh.crypto.certificate import RefusalCause
 from ridgemesh.crypto.identity import Identity
 from ridgemesh.crypto.key_chain import (
     UNKNOWN_EPOCH,
@@ -240,5 +241,6 @@ def _load_membership(layout: NodeLayout, role: Role, identity: Identity, checks_
         key_ages=tuple(item for item in key_ages if item[0] <= key_epoch),
         # An early key or a restored register: the revocations before the key are unknown.
         is_key_withheld=key_epoch > roster.key_epoch,
-        is_revoked=layout.revocation.exists(),
+        is_revoked=layout.revocation.exists()
+        or roster.get_refusal(member.short_address) is RefusalCause.REVOKED,
     )

@@ -91,15 +91,24 @@ class BackboneExchange(BackboneDistributor):
     def _store_certificate(self, data: bytes, now_s: float) -> None:
         """Its sender tells the other peers, so this node does not."""
         updater, is_announced = self._updater, self._known_digest == self._compute_digest()
-        member, key_epoch, *_ = parse_certificate(data)
+        certificate = parse_certificate(data)
+        member, roster = certificate.member, updater.roster
         try:
             is_new = updater.store_certificate(data, now_s)
         except StorageError:  # The writer reports it.
             return
         except CertificateError as error:
-            if error.refusal is RefusalCause.CONFLICT and key_epoch <= updater.roster.key_epoch:
+            if error.refusal is RefusalCause.CONFLICT and certificate.key_epoch <= roster.key_epoch:
                 updater.alerts.record_fork(now_s)
+                if holder := self._certificates.read_data(member.short_address):
+                    message = updater.create_message(UpdateType.CERTIFICATE, holder)
+                    self._send_to_key(member.public_key, message, is_introduction=True)
             return
+        has_own_address = (
+            member.short_address == self._own_short_address and member.address != self._identity.address
+        )
+        if has_own_address and not roster.check_certificate(certificate, roster.time_s):
+            updater.alerts.record_fork(now_s)
         if is_new and is_announced:
             self._known_digest = self._compute_digest()
         if is_new and member.role in PEER_ROLES and member.short_address != self._own_short_address:
