@@ -101,7 +101,7 @@ def test_expired_guest_does_not_say_connected(open_console, monkeypatch):
     with run_directory("guest") as guest:
         page = open_console(guest, PHONE)
         expect(page.locator("#link-state")).to_have_text("Expired")
-        expect(page.locator("#warnings")).to_contain_text("Nobody receives its messages or its SOS")
+        expect(page.locator("#warnings")).to_contain_text("Only its SOS and its emergency messages")
 
 
 def test_forked_roster_is_a_banner(open_console, device):

@@ -52,7 +52,9 @@ class SignedRecordTarget:
         kind, body, roster = data[:1], data[1:], copy(self._roster)
         with suppress(MalformedPacketError):
             if kind == b"\2":
-                roster.receive_head(body + AUTHORITY.sign(statement._DOMAIN + body))
+                roster.receive_head(
+                    body + AUTHORITY.sign(statement._encode_signed_bytes(roster.founding, body))
+                )
             elif kind == b"\3":
                 import_snapshot(CertifiedRoster(create_founding_roster()), parse_snapshot(body))
             else:
@@ -94,6 +96,8 @@ class CertificateMessageTarget:
             UpdateType.SUMMARY: b"\0\0\1" + bytes(range(128)),
             UpdateType.INVENTORY: bytes(258),
             UpdateType.CERTIFICATE: data,
+            UpdateType.DISTRESS: bytes(68),
+            UpdateType.ROSTER_CHUNK: bytes([0, 3, 0, 65, 3]) + bytes(64),
         }
         updates |= {updater.create_message(*item).encode() for item in payloads.items()}
         packet_payloads = [
@@ -102,6 +106,7 @@ class CertificateMessageTarget:
             packets.CallSignLookup("handheld0"),
             packets.CertificateVerdict(0, None),
             packets.TeammateHint((address,)),
+            packets.Distress(address, 0, bytes(64)),
         ]
         command = remote.RemoteCommand(district.get_short_address("coordinator0"), 3, 1, bytes(8), "a = 1")
         bodies = [(channel, update) for update in sorted(updates) for channel in (0, 1)]

@@ -4,11 +4,13 @@
 frames, and needs none. docs/reference/security.md lists the invariants.
 """
 
+from collections import OrderedDict
 from collections.abc import Callable, Iterator, Sequence
 from contextlib import contextmanager
 from copy import copy
 from mmap import mmap
 
+from ridgemesh.core.bounded import insert_bounded
 from ridgemesh.core.errors import StorageError
 from ridgemesh.core.sizes import SIGNATURE_BYTES
 from ridgemesh.crypto.address_blocks import (
@@ -34,6 +36,9 @@ from ridgemesh.crypto.statement_store import StatementStore
 
 # A sender needs the statement to get the district key, so only messages in transit have an older key.
 COMMAND_KEY_AGE_MAX_S = 7 * 86400
+EXPIRY_SUSPENSION_S = 12 * 3600  # After an expired guest's last emergency, so that command can answer it.
+
+_SUSPENSION_COUNT_MAX = 32
 
 
 def _rank_certificate(certificate: Certificate) -> tuple[int, int, bool]:
@@ -62,6 +67,7 @@ class CertifiedRoster(Roster):
         self.get_utc_s: Callable[[], float] = lambda: 0.0  # A relay has no clock.
         self.requested_call_sign = ""  # Until the handheld has sent its lookup.
         self._has_archive = has_archive
+        self._suspension_ends_s: OrderedDict[int, float] = OrderedDict()  # By short address.
         self._missing_addresses: set[int] | None = None
         self._command_keys: tuple[StatementHead | None, list[CommandKey]] = None, []  # Only a coordinator's.
         self.replace_founding(founding._data)
@@ -137,6 +143,7 @@ class CertifiedRoster(Roster):
         if stored and stored.member.address != certificate.member.address and self._has_archive:
             self.certificates.archive_certificate(stored_data if is_newer else data)
         if is_newer:
+            self._suspension_ends_s.pop(short_address, None)
             self.certificates.write_certificate(data)
         return is_newer
 
@@ -153,7 +160,26 @@ class CertifiedRoster(Roster):
             is_revoked = self.statements.get_revocation_epoch(short_address) > 0
             return RefusalCause.REVOKED if is_revoked or not self.founding.get_role(short_address) else None
         certificate = self.certificates.get_certificate(short_address)
-        return self.check_certificate(certificate, self.time_s) if certificate else None
+        is_suspended = (
+            short_address in self._suspension_ends_s and self.time_s < self._suspension_ends_s[short_address]
+        )
+        return (
+            self.check_certificate(certificate, 0 if is_suspended else self.time_s) if certificate else None
+        )
+
+    def is_expired(self, short_address: int) -> bool:
+        """Return whether the guest is expired and not revoked, even if its expiry is suspended."""
+        certificate = self.certificates.get_certificate(short_address)
+        return (
+            certificate is not None
+            and self.check_certificate(certificate, self.time_s) is RefusalCause.EXPIRED
+        )
+
+    def suspend_expiry(self, short_address: int) -> None:
+        if short_address != self.own_short_address and self.is_expired(short_address):
+            self._suspension_ends_s.pop(short_address, None)
+            end_s = self.time_s + EXPIRY_SUSPENSION_S
+            insert_bounded(self._suspension_ends_s, short_address, end_s, _SUSPENSION_COUNT_MAX)
 
     def get_key_recipient(self, short_address: int) -> Member | None:
         """Return the member if it may get the key of the current statement. No node's clock affects that."""

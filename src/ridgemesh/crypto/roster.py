@@ -179,6 +179,9 @@ class Roster:
         """Return whether the node will ask the district for the member with the unknown `call_sign`."""
         return False
 
+    def suspend_expiry(self, short_address: int) -> None:
+        """Take an expired guest for a member again, because it has an emergency."""
+
     def get_call_sign(self, short_address: int) -> str | None:
         member = self.get_member(short_address)
         return member.call_sign if member else None

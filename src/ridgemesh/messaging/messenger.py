@@ -259,6 +259,8 @@ class Messenger:
     def receive_member_packet(self, packet: Packet, now_s: float) -> None:
         """Handle a MESSAGE, PROOF or GROUP packet, or at a coordinator one of `CUSTODY_KINDS`."""
         with self.count_errors():
+            if packet.is_emergency and self.context.roster is not None:
+                self.context.roster.suspend_expiry(packet.source)
             if self.custody and packet.kind in CUSTODY_KINDS:
                 self.custody.receive_packet(packet, now_s)
             elif packet.kind == PacketKind.PROOF:

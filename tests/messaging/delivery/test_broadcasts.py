@@ -11,7 +11,7 @@ from support.traffic import assert_delivered, list_radio_packets
 
 from ridgemesh.core.radio_packet import RETRY_TIMEOUT_S, UPLINK_ADDRESS
 from ridgemesh.crypto.roster import create_member
-from ridgemesh.crypto.roster_changes import KEY_REPLACEMENT, encode_revocation
+from ridgemesh.crypto.roster_changes import encode_revocation
 from ridgemesh.incident.groups import GroupService
 from ridgemesh.messaging.delivery.broadcasts import (
     HANDHELD_COUNT_MIN,
@@ -24,7 +24,7 @@ from ridgemesh.messaging.delivery.repairs import REPAIR_BURST_COUNT, REPAIR_INTE
 from ridgemesh.messaging.model import MessageStatus, Notice, NoticeKind
 from ridgemesh.radio.broadcast import CELL_COPY_COUNT_MAX, CellBroadcaster, is_broadcast_part
 from ridgemesh.radio.wire.frame import extract_packets
-from ridgemesh.testbed.sim.authority import publish_changes
+from ridgemesh.testbed.sim.authority import create_issuer, publish_changes, publish_snapshot
 
 TEXT = "Storm front expected by 15:00. Leave the ridge, return to base and confirm by radio."
 RIDGE_NAMES = [f"handheld{index}" for index in range(HANDHELD_COUNT_MIN)]
@@ -165,10 +165,12 @@ def test_broadcast_without_the_senders_signature_is_not_shown(simulation):
 def test_revoked_handheld_cannot_read_a_later_broadcast(simulation):
     (base,), (lost, member) = simulation.coordinators, simulation.handhelds[:2]
     context = base.node.messenger.context
-    publish_changes(simulation.district, base.host, encode_revocation(lost.host.membership.short_address))
+    issuer = create_issuer(simulation.district)
+    issuer.replace_key([lost.host.membership.short_address], base.host.get_utc_s())
+    base.node.updater.apply_snapshot(issuer.export_snapshot().encode(), base.host.now_s)
     assert create_broadcast(simulation, context) is None
 
-    publish_changes(simulation.district, base.host, KEY_REPLACEMENT)
+    publish_snapshot(simulation.district, base.host, issuer)
     simulation.wait_until(lambda: member.host.membership.key_epoch == 1, timeout_s=900)
     packet = create_broadcast(simulation, context).packet
     for handheld in lost, member:

@@ -1,8 +1,12 @@
-"""A coordinator that sends remote commands."""
+"""A coordinator that answers an expired guest's SOS, and sends remote commands."""
 
+from contextlib import suppress
 from typing import Any
 
 from ridgemesh.backbone.member_channel import Message, MessageType
+from ridgemesh.core.errors import StorageError
+from ridgemesh.incident.sos import SosService
+from ridgemesh.messaging.model import InboxMessage, MessageEvent
 from ridgemesh.node.context import NodeContext
 from ridgemesh.node.coordinator import CoordinatorNode
 from ridgemesh.node.health.trace import TRACE_RESULT, TraceResult
@@ -13,6 +17,18 @@ class CertifiedCoordinatorNode(CoordinatorNode):
     def __init__(self, context: NodeContext, now_s: float) -> None:
         super().__init__(context, now_s)
         self._commander = RemoteCommander(context, self._send_command)
+        if not self.updater.roster.certificates.is_empty:
+            with suppress(StorageError):
+                for alert in SosService(self.messenger).list_active_alerts():
+                    self._suspend_expiry(alert.sender)
+
+    def take_events(self) -> list[MessageEvent]:
+        """An emergency can also arrive in the log of another coordinator."""
+        events = super().take_events()
+        for event in events:
+            if isinstance(event.message, InboxMessage) and event.message.is_emergency:
+                self._suspend_expiry(event.message.sender)
+        return events
 
     def start_command(self, address: bytes, settings: str, now_s: float) -> None:
         self._commander.start_command(address, settings, now_s)
@@ -26,6 +42,11 @@ class CertifiedCoordinatorNode(CoordinatorNode):
     def handle_timer(self, now_s: float) -> None:
         self._commander.handle_timer(now_s)
         super().handle_timer(now_s)
+
+    def _suspend_expiry(self, address: bytes) -> None:
+        with suppress(StorageError):
+            if member := self.updater.roster.find_record(address):
+                self.updater.roster.suspend_expiry(member.short_address)
 
     def _send_command(self, data: bytes, now_s: float) -> None:
         self._channel.send_to_members(self._list_gateways(), MessageType.TRACE, data, now_s)

@@ -4,19 +4,23 @@ import math
 from contextlib import suppress
 
 from ridgemesh.core.errors import InputError, MalformedPacketError, StorageError
+from ridgemesh.core.payloads import COMMAND_ADDRESS
 from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.crypto.certificate import CertificateError, parse_certificate
 from ridgemesh.crypto.certificate_store import compute_fingerprint
+from ridgemesh.crypto.identity import KEY_BYTES, verify_signature
 from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES, Member, Role
 from ridgemesh.node.certificates.packets import (
     HINT_COUNT_MAX,
     CallSignLookup,
     CertificatePayload,
     CertificateVerdict,
+    Distress,
     Lookup,
     Presentation,
     TeammateHint,
     encode_certificate_payload,
+    encode_distress,
     parse_certificate_payload,
 )
 from ridgemesh.node.certificates.relay import CertifiedRouterNode
@@ -36,6 +40,7 @@ CERTIFICATE_AIRTIME_SHARE = 0.1
 VERDICT_AIRTIME_SHARE = 0.02
 BURST_S = 100.0  # The time whose shares can be spent at once.
 VERDICT_INTERVAL_S = 60.0  # In each, a handheld gets one verdict for its packets, and one for a presentation.
+EXPIRED_PACKET_INTERVAL_S = 2.0  # On average, between the packets of all expired guests.
 
 _MASK_ADDRESS_COUNT = 256  # The handhelds of one block have different bits.
 
@@ -44,16 +49,26 @@ class CertifiedGatewayNode(CertifiedRouterNode, GatewayNode):
     def __init__(self, context: NodeContext, now_s: float) -> None:
         super().__init__(context, now_s)
         self._certificate_refill_s = self._verdict_refill_s = -math.inf  # When each share is unused again.
+        self._expired_refill_s = -math.inf
         self._verdict_mask = 0
         self._mask_expiry_s = -math.inf
 
     def _receive_packet(self, packet: Packet, now_s: float) -> bool:
         roster = self.updater.roster
         if packet.kind is PacketKind.CERTIFICATE and packet.source != UPLINK_ADDRESS:
-            if packet.destination == UPLINK_ADDRESS and roster.get_role(packet.source) is Role.HANDHELD:
-                with suppress(MalformedPacketError, StorageError):
-                    self._receive_payload(packet.source, parse_certificate_payload(packet.payload), now_s)
+            role = roster.get_role(packet.source) if packet.destination == UPLINK_ADDRESS else None
+            with suppress(MalformedPacketError, StorageError):
+                payload = parse_certificate_payload(packet.payload)
+                if role is Role.HANDHELD:
+                    self._receive_payload(packet.source, payload, now_s)
+                elif role in ROUTER_ROLES and isinstance(payload, Distress):
+                    self._receive_distress(packet.source, payload, now_s)
             return True
+        if roster.is_expired(packet.source):
+            if packet.is_emergency:
+                roster.suspend_expiry(packet.source)
+            if roster.get_member(packet.source) and not self._admit_expired_packet(packet, now_s):
+                return True
         listed = parse_addresses(packet.payload) if packet.kind is PacketKind.ATTACH else ()
         for address in filter(self._is_unadmitted, sorted({packet.source, *listed})):
             verdict = CertificateVerdict(
@@ -69,6 +84,40 @@ class CertifiedGatewayNode(CertifiedRouterNode, GatewayNode):
         for member in filter(None, map(roster.get_member, filter(has_entry, arrivals))):
             self._hint_teammates(member, now_s)
         return is_accepted
+
+    def _admit_expired_packet(self, packet: Packet, now_s: float) -> bool:
+        """After an emergency, an expired guest can also confirm messages and write to command."""
+        is_for_command = (
+            packet.destination == COMMAND_ADDRESS
+            or self._roster.get_role(packet.destination) is Role.COORDINATOR
+        )
+        is_allowed = packet.kind in (PacketKind.ATTACH, PacketKind.PROOF) or (
+            packet.kind is PacketKind.MESSAGE and (packet.is_emergency or is_for_command)
+        )
+        # Routine packets leave half of the burst to emergencies.
+        burst_s = BURST_S if packet.is_emergency else BURST_S / 2
+        if not is_allowed or self._expired_refill_s >= now_s + burst_s:
+            return False
+        self._expired_refill_s = max(self._expired_refill_s, now_s) + EXPIRED_PACKET_INTERVAL_S
+        return True
+
+    def _send_distress(self, distress: Distress, now_s: float) -> None:
+        if self.radio.parent:
+            super()._send_distress(distress, now_s)
+        self._receive_distress(self._short_address, distress, now_s)
+
+    def _receive_distress(self, router: int, distress: Distress, now_s: float) -> None:
+        """Alert the coordinators, or after the guest's renewal let `router` grant it the key."""
+        roster = self.updater.roster
+        certificate = roster.certificates.get_certificate(distress.guest)
+        if certificate is None or not verify_signature(
+            certificate.member.public_key[KEY_BYTES:], distress.signature, encode_distress(roster)
+        ):
+            return
+        if not roster.get_key_recipient(distress.guest):
+            self.updater.alerts.record_guest_emergency(distress.guest, router, now_s)
+        elif router != self._short_address:
+            self._answer_lookup(router, distress.guest, distress.fingerprint, now_s)
 
     def _hint_teammates(self, member: Member, now_s: float) -> None:
         """A handheld sends its team's messages and its SOS only to the teammates that it knows.

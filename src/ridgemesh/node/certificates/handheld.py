@@ -63,7 +63,7 @@ class CertifiedHandheldNode(HandheldNode):
         self._fetch_members(self._list_coordinators, now_s)
 
     def receive_radio_frame(self, frame: bytes, margin_db: float | None, now_s: float) -> None:
-        self._radio_updates.has_stranded_emergency = self.messenger.is_emergency_awaiting_uplink()
+        self.updater.has_stranded_emergency = self.messenger.is_emergency_awaiting_uplink()
         super().receive_radio_frame(frame, margin_db, now_s)
 
     def get_timer(self) -> float:

@@ -4,7 +4,9 @@ import struct
 from typing import NamedTuple
 
 from ridgemesh.core.errors import MalformedPacketError
+from ridgemesh.core.sizes import SIGNATURE_BYTES
 from ridgemesh.crypto.certificate import CERTIFICATE_BYTES_MAX, RefusalCause
+from ridgemesh.crypto.roster import Roster
 from ridgemesh.crypto.roster_format import NAME_BYTES_MAX
 from ridgemesh.radio.wire.addresses import encode_addresses, parse_addresses
 
@@ -12,6 +14,7 @@ LOOKUP_ITEM_COUNT_MAX = 4
 HINT_COUNT_MAX = 12
 
 _LOOKUP_ITEM = struct.Struct(">HB")
+_DISTRESS = struct.Struct(f">HB{SIGNATURE_BYTES}s")
 
 
 class Presentation(NamedTuple):
@@ -41,8 +44,21 @@ class CertificateVerdict(NamedTuple):
     refusal: RefusalCause | None
 
 
-CertificatePayload = Presentation | Lookup | CallSignLookup | CertificateVerdict | TeammateHint
-_TYPES = Presentation, Lookup, CallSignLookup, CertificateVerdict, TeammateHint
+class Distress(NamedTuple):
+    """A router's report of an expired guest that has an emergency, and lacks the district key."""
+
+    guest: int
+    fingerprint: int  # Of the certificate that the router has, or 0.
+    signature: bytes  # The guest's, of `encode_distress`.
+
+
+CertificatePayload = Presentation | Lookup | CallSignLookup | CertificateVerdict | TeammateHint | Distress
+_TYPES = Presentation, Lookup, CallSignLookup, CertificateVerdict, TeammateHint, Distress
+
+
+def encode_distress(roster: Roster) -> bytes:
+    """Return what a guest signs. A recording is valid only until the next statement."""
+    return b"ridgemesh distress 1" + roster.get_signature(roster.number)
 
 
 def encode_certificate_payload(payload: CertificatePayload) -> bytes:
@@ -57,6 +73,8 @@ def encode_certificate_payload(payload: CertificatePayload) -> bytes:
             body = encode_addresses(short_addresses)
         case CertificateVerdict(fingerprint, refusal):
             body = bytes([fingerprint, refusal or 0])
+        case Distress():
+            body = _DISTRESS.pack(*payload)
     return bytes([_TYPES.index(type(payload))]) + body
 
 
@@ -73,4 +91,6 @@ def parse_certificate_payload(data: bytes) -> CertificatePayload:
         return CertificateVerdict(body[0], RefusalCause(body[1]) if body[1] else None)
     if payload_type is TeammateHint and 0 < len(body) <= 2 * HINT_COUNT_MAX and len(body) % 2 == 0:
         return TeammateHint(parse_addresses(body))
+    if payload_type is Distress and len(body) == _DISTRESS.size:
+        return Distress._make(_DISTRESS.unpack(body))
     raise MalformedPacketError(f"certificate packet has type {data[:1].hex()!r} and {len(data)} bytes")

@@ -5,7 +5,10 @@ gateway requests on the backbone.
 """
 
 import math
+from collections.abc import Callable
 
+from ridgemesh.core.sizes import SIGNATURE_BYTES
+from ridgemesh.node.certificates.packets import encode_distress
 from ridgemesh.node.updates.messages import (
     CERTIFICATE_OFFSET,
     CERTIFICATE_REQUEST,
@@ -18,14 +21,19 @@ from ridgemesh.node.updates.radio_distributor import RadioDistributor
 from ridgemesh.node.updates.updater import OFFER_MARK
 
 _EMERGENCY_WINDOW_S = 3.0
+_DISTRESS_INTERVAL_S = 30.0  # After the first few, because no router confirms one.
+_PROMPT_DISTRESS_COUNT = 6
 _PROBE_DELAY_S = 8.0  # A handheld that has the key has joined by then.
 
 
 class CertificateDistributor(RadioDistributor):
     """A handheld that is cut off asks for the key first. Every other node asks for the statement first."""
 
-    has_stranded_emergency = False  # This handheld has an emergency to send, and no gateway.
+    # A router sets it. The arguments are the guest's short address, its signature and `now_s`.
+    report_distress: Callable[[int, bytes, float], None] | None = None
     _offer_offset: int | None = None  # In the own certificate, which the server has demanded.
+    _distress_count = 0
+    _has_failed_grant = False  # The short address may be another's by now, as the statement would show.
     _unknown_member = 0  # Requests ask for its certificate, to read its grant, broadcast or bundle.
     _certificate_server = 0  # That member, or a handheld that forwards for it.
     _is_fetching = False  # This node needs nothing but that certificate.
@@ -51,7 +59,7 @@ class CertificateDistributor(RadioDistributor):
         """A new handheld has only the newest key, with which a router may not send yet."""
         super().handle_stale_neighbor(sender, now_s)
         is_new = self._is_handheld and self._updater.version[1] < self._membership.key_epoch
-        if (is_new or self.has_stranded_emergency) and self._is_router(sender):
+        if (is_new or self._updater.has_stranded_emergency) and self._is_router(sender):
             self.probe_neighbor(sender, now_s)
 
     def _start_requests(self, server: int, margin_db: float, now_s: float) -> bool:
@@ -64,7 +72,7 @@ class CertificateDistributor(RadioDistributor):
 
     def _stop_requests(self) -> None:
         super()._stop_requests()
-        self._offer_offset, self._is_exchanging = None, False
+        self._offer_offset, self._is_exchanging, self._distress_count = None, False, 0
 
     def _observe_message(
         self, sender: int, message: UpdateMessage, is_addressed: bool, now_s: float
@@ -78,6 +86,17 @@ class CertificateDistributor(RadioDistributor):
                 return message._replace(message_type=UpdateType.KEY_REQUEST, payload=payload)
             case UpdateType.CERTIFICATE_CHUNK if not is_addressed and sender == self._certificate_server:
                 self._updater.receive_certificate_chunk(self._unknown_member, message.payload, now_s)
+            case UpdateType.DISTRESS if (
+                is_addressed and len(message.payload) == NONCE_BYTES + SIGNATURE_BYTES
+            ):
+                if (
+                    self._updater.roster.get_key_recipient(sender)
+                    or message.version[0] < self._updater.roster.number
+                ):
+                    payload = REQUEST.pack(0, message.payload[:NONCE_BYTES])
+                    return message._replace(message_type=UpdateType.REQUEST, payload=payload)
+                if self.report_distress:
+                    self.report_distress(sender, message.payload[NONCE_BYTES:], now_s)
             case UpdateType.ADVERTISEMENT:
                 self._updater.observe_advertisement(message)
         return message
@@ -95,7 +114,9 @@ class CertificateDistributor(RadioDistributor):
             case UpdateType.KEY_GRANT if not updater.roster.get_member(sender):
                 self._unknown_member, self._certificate_server, self._is_exchanging = sender, sender, True
                 return False
-        return super()._receive_response(sender, message, now_s)
+        is_useful = super()._receive_response(sender, message, now_s)
+        self._has_failed_grant = message.message_type == UpdateType.KEY_GRANT and not is_useful
+        return is_useful
 
     def _is_behind(self, message: UpdateMessage) -> bool:
         return self._is_exchanging or super()._is_behind(message)
@@ -103,10 +124,24 @@ class CertificateDistributor(RadioDistributor):
     def _take_request(self, now_s: float) -> UpdateMessage:
         updater, server, offset = self._updater, self._server, self._offer_offset
         self._offer_offset, self._is_exchanging = None, False
-        is_probe, is_first = self._server_margin_db == -math.inf, self._request_count == 0
-        is_cut_off = self._is_handheld and (self._is_request_urgent or self.has_stranded_emergency)
+        is_probe = self._server_margin_db == -math.inf
+        is_cut_off = self._is_handheld and (self._is_request_urgent or self._updater.has_stranded_emergency)
         is_key_offered = self._server_epoch > self._membership.key_epoch
         request = super()._take_request(now_s)
+        has_statement = request.message_type == UpdateType.REQUEST and server != self._certificate_server
+        if (
+            updater.has_stranded_emergency
+            and has_statement
+            and not request.payload[0]
+            and not updater.is_key_recipient
+        ):
+            self._distress_count += 1
+            if self._distress_count > _PROMPT_DISTRESS_COUNT:
+                self._request_due_s = max(
+                    self._request_due_s, now_s + _DISTRESS_INTERVAL_S * self._time_scale
+                )
+            signature = updater.identity.sign(encode_distress(updater.roster))
+            return updater.create_message(UpdateType.DISTRESS, request.payload[-NONCE_BYTES:] + signature)
         if is_probe:  # The next frame of a router causes another.
             self._request_count, self._request_due_s = 0, math.inf
             return updater.create_key_request(None)
@@ -115,9 +150,12 @@ class CertificateDistributor(RadioDistributor):
             owner = self._unknown_member
             payload = CERTIFICATE_REQUEST.pack(owner, updater.count_certificate_bytes(owner))
             return updater.create_message(UpdateType.CERTIFICATE_REQUEST, payload)
-        if is_cut_off and is_key_offered:
-            return updater.create_key_request(0 if offset is None and is_first else offset)
+        if is_cut_off and is_key_offered and not self._has_failed_grant and updater.is_key_recipient:
+            self._offer_offset = offset  # A retry repeats the chunk, which saves the round trip of a demand.
+            return updater.create_key_request(offset or 0)
         return request if offset is None else updater.create_key_request(offset)
 
     def _compute_window_s(self, now_s: float) -> float:
-        return _EMERGENCY_WINDOW_S if self.has_stranded_emergency else super()._compute_window_s(now_s)
+        return (
+            _EMERGENCY_WINDOW_S if self._updater.has_stranded_emergency else super()._compute_window_s(now_s)
+        )

@@ -1,22 +1,48 @@
-"""A relay that follows the statement. It needs a certificate only to grant a key or to obey a command."""
+"""A relay needs a certificate only to grant a key or to obey a command."""
 
 from contextlib import suppress
 
 from ridgemesh.core.errors import MalformedPacketError, StorageError
-from ridgemesh.core.radio_packet import Packet, PacketKind
-from ridgemesh.node.certificates.packets import Presentation, parse_certificate_payload
+from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
+from ridgemesh.node.certificates.packets import (
+    Distress,
+    Presentation,
+    encode_certificate_payload,
+    parse_certificate_payload,
+)
 from ridgemesh.node.context import NodeContext
 from ridgemesh.node.relay import RelayNode, RouterNode
 from ridgemesh.node.remote.executor import CommandExecutor
 from ridgemesh.node.remote.messages import MARKER
+from ridgemesh.radio.clock import compute_time_scale
+
+DISTRESS_GAP_S = 20.0  # Between a router's reports, which any past member can cause.
 
 
 class CertifiedRouterNode(RouterNode):
-    """What relays and gateways share: remote commands."""
+    """What relays and gateways share: remote commands, and expired guests' emergencies."""
 
     def __init__(self, context: NodeContext, now_s: float) -> None:
         self._executor = CommandExecutor(context, now_s)
         super().__init__(context, now_s)
+        self._radio_updates.report_distress = self._report_distress
+        self._distress_allowed_s = now_s
+
+    def _report_distress(self, guest: int, signature: bytes, now_s: float) -> None:
+        """Only a gateway is sure to have the certificate that verifies `signature`."""
+        if now_s >= self._distress_allowed_s:
+            self._distress_allowed_s = now_s + DISTRESS_GAP_S * compute_time_scale(
+                self.context.radio_parameters
+            )
+            distress = Distress(guest, self.updater.roster.certificates.get_fingerprint(guest), signature)
+            self._send_distress(distress, now_s)
+
+    def _send_distress(self, distress: Distress, now_s: float) -> None:
+        payload = encode_certificate_payload(distress)
+        if self.radio.has_uplink:
+            self.radio.send_packet(
+                Packet(PacketKind.CERTIFICATE, self._short_address, UPLINK_ADDRESS, payload), now_s
+            )
 
     def _get_router_timer(self) -> float:
         return min(super()._get_router_timer(), self._executor.timer_s)
@@ -26,7 +52,7 @@ class CertifiedRouterNode(RouterNode):
         super()._handle_router_timer(now_s)
 
     def _receive_packet(self, packet: Packet, now_s: float) -> bool:
-        """A gateway sends the certificate of a coordinator ahead of its command."""
+        """A gateway sends the certificate of a coordinator ahead of its command, and a guest's renewal."""
         if packet.kind is not PacketKind.CERTIFICATE:
             return super()._receive_packet(packet, now_s)
         with suppress(MalformedPacketError, StorageError):

@@ -4,14 +4,18 @@ from datetime import UTC, datetime
 from typing import TypedDict
 
 from ridgemesh.crypto.certificate import RefusalCause
-from ridgemesh.crypto.certified_roster import CertifiedRoster
+from ridgemesh.node.membership import Membership
 
 _CONSEQUENCE = "Nobody receives its messages or its SOS."
+_EMERGENCY_EFFECTS = {  # By whether the device has the newest district key.
+    True: "Only its SOS and its emergency messages are received.",
+    False: "Nobody receives its messages. Its SOS tells command only its call sign and a relay in range.",
+}
 _STATES = {
     RefusalCause.REVOKED: ("revoked", f"This device was revoked. {_CONSEQUENCE} Ask for a new device."),
     RefusalCause.EXPIRED: (
         "expired",
-        f"The admission of this device expired at {{expiry}}. {_CONSEQUENCE} Ask command to renew it.",
+        "The admission of this device expired at {expiry}. {emergency_effect} Ask command to renew it.",
     ),
     RefusalCause.PREMATURE: (
         "refused",
@@ -39,14 +43,15 @@ def format_expiry(expiry_s: int) -> str:
     return f"{datetime.fromtimestamp(expiry_s, UTC):%Y-%m-%d %H:%M} UTC"
 
 
-def describe_admission(roster: CertifiedRoster, gateway_refusal: RefusalCause | None) -> Admission:
+def describe_admission(membership: Membership, gateway_refusal: RefusalCause | None) -> Admission:
     """The node's own statement and clock come first, because any member can forge a gateway's refusal."""
+    roster = membership.roster
     certificate = roster.certificates.get_certificate(roster.own_short_address)
     expiry_s = certificate.expiry_s if certificate and certificate.is_guest else None
     refusal = roster.get_refusal(roster.own_short_address) or gateway_refusal
     if refusal is None:
         return Admission(state="member" if expiry_s is None else "guest", expires_at_s=expiry_s, text=None)
     state, text = _STATES.get(refusal, _INVALID_STATE)
-    return Admission(
-        state=state, expires_at_s=expiry_s, text=text.format(expiry=format_expiry(expiry_s or 0))
-    )
+    effect = _EMERGENCY_EFFECTS[membership.key_epoch >= roster.key_epoch]
+    text = text.format(expiry=format_expiry(expiry_s or 0), emergency_effect=effect)
+    return Admission(state=state, expires_at_s=expiry_s, text=text)

@@ -33,13 +33,14 @@ _RENEWAL_AGE_S = 1500
 
 
 class AlertEntryKind(IntEnum):
-    """A full table keeps the lower kinds."""
+    """A full table keeps the kinds with an alert text, and then the lower ones."""
 
     FORKED_ROSTER = 0  # The subject detected it. The value is the subject's roster number.
     DUPLICATE_DEVICE = 1
     INSTANCE = 2  # The value is the instance id.
     # The value is the announce's emission time modulo `_VALUE_RANGE`, or if that repeats, its instance id.
     RESTART = 3
+    GUEST_EMERGENCY = 4  # The value is the router that has heard the expired guest.
 
 
 class _Policy(NamedTuple):
@@ -61,6 +62,12 @@ _POLICIES: dict[int, _Policy] = {
         "Two devices have run as {call_sign} at once, so a delivered message may have reached the wrong "
         "one. Revoke {call_sign}, and add each device as a member of its own.",
     ),
+    AlertEntryKind.GUEST_EMERGENCY: _Policy(
+        3600,
+        0,
+        "SOS: the expired guest {call_sign} has an emergency in range of {router}, but lacks the key to "
+        "send it. Renew that guest now with `ridgemesh guest issue`, and its SOS follows.",
+    ),
     AlertEntryKind.INSTANCE: _Policy(600, 4),
     AlertEntryKind.RESTART: _Policy(600, 2),
 }
@@ -76,7 +83,9 @@ class AlertEntry(NamedTuple):
 
     @property
     def key(self) -> tuple[int, ...]:
-        """Many nodes detect the same fork, and share one entry."""
+        """Many nodes detect the same fork or emergency, and share one entry."""
+        if self.kind == AlertEntryKind.GUEST_EMERGENCY:
+            return self[:2]
         return self[:1] if self.kind == AlertEntryKind.FORKED_ROSTER else self[:3]
 
     @property
@@ -137,6 +146,9 @@ class AlertTable:
     def record_fork(self, now_s: float) -> None:
         self._add_own_entry(AlertEntryKind.FORKED_ROSTER, self._membership.roster.number, now_s)
 
+    def record_guest_emergency(self, guest: int, router: int, now_s: float) -> None:
+        self._add_entry(AlertEntry(AlertEntryKind.GUEST_EMERGENCY, guest, router, now_s), now_s)
+
     def record_duplicate_device(self, now_s: float) -> None:
         self._add_own_entry(AlertEntryKind.DUPLICATE_DEVICE, 0, now_s)
 
@@ -176,10 +188,13 @@ class AlertTable:
         return any(entry[:2] == key for entry in self._read_entries())
 
     def list_alerts(self) -> list[Alert]:
-        alerts = []
+        alerts, roster = [], self._membership.roster
         for entry in self._read_alerts():
-            call_sign = self._membership.roster.get_call_sign(entry.subject)
-            text = _POLICIES[entry.kind].alert_text.format(call_sign=call_sign or "A device")
+            call_sign = (
+                roster.read_record(entry.subject).call_sign if roster.has_record(entry.subject) else None
+            )
+            router = roster.get_call_sign(entry.value) or "a relay"
+            text = _POLICIES[entry.kind].alert_text.format(call_sign=call_sign or "A device", router=router)
             alerts.append(Alert(kind=AlertEntryKind(entry.kind).name.lower(), call_sign=call_sign, text=text))
         return alerts
 
@@ -201,6 +216,8 @@ class AlertTable:
         roster = self._membership.roster
         if entry.kind == AlertEntryKind.FORKED_ROSTER:
             return now_s < entry.expiry_s and entry.value >= roster.get_last_merge_number()
+        if entry.kind == AlertEntryKind.GUEST_EMERGENCY:  # It ends with the renewal.
+            return now_s < entry.expiry_s and roster.is_expired(entry.subject)
         return now_s < entry.expiry_s and roster.get_role(entry.subject) is not None
 
     def _add_own_entry(self, kind: AlertEntryKind, value: int, now_s: float) -> None:
@@ -219,7 +236,10 @@ class AlertTable:
             return
         send_count = _POLICIES[entry.kind].radio_send_count if is_sent_by_radio else 0
         entries[entry.key] = entry._replace(radio_send_count=send_count)
-        self._store_entries(sorted(entries.values(), key=lambda other: other.kind)[:ENTRY_COUNT_MAX])
+        ranked = sorted(
+            entries.values(), key=lambda other: (not _POLICIES[other.kind].alert_text, other.kind)
+        )
+        self._store_entries(ranked[:ENTRY_COUNT_MAX])
         self._handle_change(now_s)
 
     def _read_alerts(self) -> list[AlertEntry]:

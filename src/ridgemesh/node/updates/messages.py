@@ -48,6 +48,8 @@ class UpdateType(IntEnum):
     SUMMARY = 17
     INVENTORY = 18
     CERTIFICATE = 19
+    # From an expired guest that has an emergency, and lacks the key: a nonce and a signature.
+    DISTRESS = 20
 
 
 REQUEST_TYPES: dict[int, struct.Struct] = {  # With the layout of the payload.

@@ -87,6 +87,7 @@ class MembershipUpdater:
         self.roster = membership.roster
         self.roster.get_utc_s = context.endpoint.get_utc_s if context.endpoint else context.get_utc_s
         self.refusal: RefusalCause | None = None  # The last verdict of a gateway on this handheld.
+        self.has_stranded_emergency = False  # This handheld has an emergency to send, and no gateway.
         self.identity = context.identity
         self._observer = observer
         self._log_alerts = context.log_alerts
@@ -126,6 +127,10 @@ class MembershipUpdater:
         has_key = (membership.is_key_age_known or self._is_phase_shared) and not membership.is_key_withheld
         return self.roster.number, membership.key_epoch if has_key else 0
 
+    @property
+    def is_key_recipient(self) -> bool:
+        return self.roster.get_key_recipient(self.membership.short_address) is not None
+
     def list_district_keys(self) -> list[bytes]:
         """Return the accepted keys, starting with the one to send with."""
         send_key = self.membership.derive_district_key(self.membership.send_epoch)
@@ -152,7 +157,7 @@ class MembershipUpdater:
         number, key_epoch = self.roster.number, self.membership.key_epoch
         if self.membership.is_revoked or message.version[0] < number:
             return False
-        if message.version[0] == number and not self.roster.get_key_recipient(self.membership.short_address):
+        if message.version[0] == number and not (self.is_key_recipient or self.has_stranded_emergency):
             return False  # An expired guest follows the statement, but asks for no key.
         if message.version > self.version and message.version >= (number, key_epoch):
             return True
@@ -395,7 +400,7 @@ class MembershipUpdater:
             "key_epoch": membership.key_epoch,
             "accepts_old_key": membership.base_epoch < max(membership.key_epoch, membership.roster.key_epoch),
             "is_revoked": membership.is_revoked,
-            "admission": describe_admission(self.roster, self.refusal),
+            "admission": describe_admission(membership, self.refusal),
             "certificate_count": self.roster.certificates.count_certificates(1),
             "is_saved": self._writer.is_saved,
             "last_update_error": self._writer.error or self._last_error,
