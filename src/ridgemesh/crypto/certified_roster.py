@@ -302,7 +302,7 @@ class CertifiedRoster(Roster):
         if self.statements.revocation_epoch_max:
             addresses = list(filter(self.get_role, addresses))
         certified = filter(self.has_record, self._list_certified_addresses(role))
-        return addresses + [address for address in certified if not self.read_record(address).is_revoked]
+        return [*addresses, *(address for address in certified if not self.read_record(address).is_revoked)]
 
     def get_proof_key(self, signer_id: int) -> ProofKey | None:
         if key := super().get_proof_key(signer_id):

@@ -111,7 +111,11 @@ def test_unknown_call_sign_is_fetched_for_the_next_attempt():
 )
 def test_sos_of_an_unknown_member_is_shown_to_a_handheld_in_range(has_gateway, is_published, timeout_s):
     """If the gateway lacks the certificate too, the SOS is shown after its first repetition."""
-    links = create_chain("handheld0", "handheld1") + create_chain("handheld1", "gateway0") * has_gateway
+    # The stronger link wins if the SOS collides with a frame of the hidden gateway.
+    links = (
+        create_chain("handheld0", "handheld1", margin_db=35)
+        + create_chain("handheld1", "gateway0") * has_gateway
+    )
     # A forwarded SOS of a published member is proven so soon that nobody in range is alerted.
     options = {"node_factory": create_node_without_custody} if is_published else {}
     district = create_district(["handheld0"], links, **options)

@@ -51,6 +51,7 @@ def test_revoked_device_with_modified_software_never_gets_the_key(name, monkeypa
     district.simulation.advance_time(2 * 3600)
     node = district.nodes[name]
     updater.roster.statements.number = updater.roster.number = 1  # It now asks for the key first.
+    updater.roster.statements.current = None
     call_node(node, SosService(node.node.messenger).send_alert, None)
     district.simulation.advance_time(900)
 
