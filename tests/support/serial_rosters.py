@@ -19,6 +19,7 @@ def write_serial_changes(*changes, directory="d"):
     for change in changes:
         sign_change(roster, authority, change(roster) if callable(change) else change)
     sign_command_key(roster, authority)
+    path.unlink()  # Node directories can have hard links to it.
     path.write_bytes(data := bytes(roster))
     grant = KeyGrant(derive_district_key(authority, roster.key_epoch), roster.key_epoch)
     parts = [b"ridgemesh update\1", authority.public_key, struct.pack(">I", len(data)), data]
