@@ -96,7 +96,7 @@ def test_sos_without_the_key_raises_an_alert_and_follows_the_renewal(options, na
     timeout_s = 300 if options else 120  # Without the key, a handheld cannot follow a cell's schedule.
     simulation.wait_until(lambda: list_alerts(coordinator) == [("guest_emergency", name)], timeout_s)
     assert f"in range of {router}" in coordinator.node.updater.alerts.list_alerts()[0]["text"]
-    simulation.advance_time(180 if options else 600)  # After 15 minutes, its searches for a cell become rare.
+    simulation.advance_time(600)
     assert node.host.membership.key_epoch == 0
     assert "only its call sign" in district.get_admission(name)["text"]
 

@@ -21,8 +21,7 @@ from ridgemesh.node.updates.radio_distributor import RadioDistributor
 from ridgemesh.node.updates.updater import OFFER_MARK
 
 _EMERGENCY_WINDOW_S = 3.0
-_DISTRESS_GAP_S = 15.0  # After the prompt ones.
-_PROMPT_DISTRESS_COUNT = 6
+_DISTRESS_GAP_S = 12.0
 _PROBE_DELAY_S = 8.0  # A handheld that has the key has joined by then.
 
 
@@ -32,7 +31,6 @@ class CertificateDistributor(RadioDistributor):
     # A router sets it. The arguments are the guest's short address, its signature and `now_s`.
     report_distress: Callable[[int, bytes, float], None] | None = None
     _offer_offset: int | None = None  # In the own certificate, which the server has demanded.
-    _distress_count, _distress_allowed_s = 0, -math.inf
     _has_failed_grant = False  # The short address may be another's by now, as the statement would show.
     _unknown_member = 0  # Requests ask for its certificate, to read its grant, broadcast or bundle.
     _certificate_server = 0  # That member, or a handheld that forwards for it.
@@ -72,7 +70,7 @@ class CertificateDistributor(RadioDistributor):
 
     def _stop_requests(self) -> None:
         super()._stop_requests()
-        self._offer_offset, self._is_exchanging, self._distress_count = None, False, 0
+        self._offer_offset, self._is_exchanging = None, False
 
     def _observe_message(
         self, sender: int, message: UpdateMessage, is_addressed: bool, now_s: float
@@ -97,6 +95,7 @@ class CertificateDistributor(RadioDistributor):
                     return message._replace(message_type=UpdateType.REQUEST, payload=payload)
                 if self.report_distress:
                     self.report_distress(sender, message.payload[NONCE_BYTES:], now_s)
+                    self.handle_stale_neighbor(sender, now_s)  # It keeps the guest on this cell's frequency.
             case UpdateType.ADVERTISEMENT:
                 self._updater.observe_advertisement(message)
         return message
@@ -121,14 +120,13 @@ class CertificateDistributor(RadioDistributor):
     def _is_behind(self, message: UpdateMessage) -> bool:
         return self._is_exchanging or super()._is_behind(message)
 
-    def _take_request(self, now_s: float) -> UpdateMessage | None:
+    def _take_request(self, now_s: float) -> UpdateMessage:
         updater, server, offset = self._updater, self._server, self._offer_offset
         self._offer_offset, self._is_exchanging = None, False
         is_probe = self._server_margin_db == -math.inf
         is_cut_off = self._is_handheld and (self._is_request_urgent or self._updater.has_stranded_emergency)
         is_key_offered = self._server_epoch > self._membership.key_epoch
         request = super()._take_request(now_s)
-        assert request is not None
         has_statement = request.message_type == UpdateType.REQUEST and server != self._certificate_server
         if (
             updater.has_stranded_emergency
@@ -136,7 +134,9 @@ class CertificateDistributor(RadioDistributor):
             and not request.payload[0]
             and not updater.is_key_recipient
         ):
-            return self._take_distress(request.payload[-NONCE_BYTES:], now_s)
+            self._request_due_s = max(self._request_due_s, now_s + _DISTRESS_GAP_S * self._time_scale)
+            signature = updater.identity.sign(encode_distress(updater.roster))
+            return updater.create_message(UpdateType.DISTRESS, request.payload[-NONCE_BYTES:] + signature)
         if is_probe:  # The next frame of a router causes another.
             self._request_count, self._request_due_s = 0, math.inf
             return updater.create_key_request(None)
@@ -149,17 +149,6 @@ class CertificateDistributor(RadioDistributor):
             self._offer_offset = offset  # A retry repeats the chunk, which saves the round trip of a demand.
             return updater.create_key_request(offset or 0)
         return request if offset is None else updater.create_key_request(offset)
-
-    def _take_distress(self, nonce: bytes, now_s: float) -> UpdateMessage | None:
-        """No router confirms one. Later ones follow a router's frame, because the radio may be sweeping."""
-        self._distress_count += 1
-        if self._distress_count > _PROMPT_DISTRESS_COUNT:
-            self._server, self._request_due_s, self._request_count = 0, math.inf, 0
-            if now_s < self._distress_allowed_s:
-                return None
-        self._distress_allowed_s = now_s + _DISTRESS_GAP_S * self._time_scale
-        signature = self._updater.identity.sign(encode_distress(self._updater.roster))
-        return self._updater.create_message(UpdateType.DISTRESS, nonce + signature)
 
     def _compute_window_s(self, now_s: float) -> float:
         return (

@@ -367,7 +367,7 @@ class RadioDistributor:
         if not self._server or epoch_gain > 0 or is_stronger:
             self._server, self._server_margin_db, self._server_epoch = sender, margin_db, epoch
 
-    def _take_request(self, now_s: float) -> UpdateMessage | None:
+    def _take_request(self, now_s: float) -> UpdateMessage:
         self._request_count += 1
         self._server_margin_db -= _FAILURE_PENALTY_DB  # Its response restores the margin.
         delay_s = self._draw_delay_s(_RESPONSE_TIMEOUT_S, _RESPONSE_TIMEOUT_S + self._compute_window_s(now_s))
