@@ -55,13 +55,17 @@ class AggregateMatcher:
         self._context = context
         self._outbox = outbox
         self._attempted_ids: OrderedDict[bytes, None] = OrderedDict()
-        self._incomplete_roster_number: int | None = None
+        self._incomplete_roster_version: tuple[int, int] | None = None
 
     @property
     def is_key_missing(self) -> bool:
         """Whether a proof has arrived whose signer's key is not in the current roster."""
+        version = self._incomplete_roster_version
+        return version is not None and version == self._get_roster_version()
+
+    def _get_roster_version(self) -> tuple[int, int]:
         assert self._context.roster is not None
-        return self._incomplete_roster_number == self._context.roster.number
+        return self._context.roster.number, self._context.roster.estimate_member_count()
 
     def record_attempt(self, message: OutboxMessage) -> None:
         """Make `message`, which is being sent, a likely candidate."""
@@ -85,7 +89,7 @@ class AggregateMatcher:
                     self._outbox.complete_message(message.message_id, proof, now_s)
                     return
             elif signer and signer.role is Role.HANDHELD:
-                self._incomplete_roster_number = context.roster.number
+                self._incomplete_roster_version = self._get_roster_version()
 
     def receive_proof(self, proof: AggregateProof, now_s: float) -> None:
         """Complete each message that a share of `proof` for this handheld signs. A duplicate matches none."""
@@ -123,7 +127,7 @@ class AggregateMatcher:
         assert roster is not None
         keys = list(filter(None, map(roster.get_proof_key, signer_ids)))
         if not len(keys) == len(signer_ids) <= SHARE_COUNT_MAX:
-            self._incomplete_roster_number = roster.number
+            self._incomplete_roster_version = self._get_roster_version()
             raise MalformedPacketError(
                 f"proof has {signer_ids=}, expected at most {SHARE_COUNT_MAX} listed ones"
             )
