@@ -28,6 +28,7 @@ from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES, Member, ProofKey, Rol
 from ridgemesh.crypto.roster_changes import (
     encode_proof_key,
     sign_change,
+    sign_command_key,
     sign_roster,
 )
 from ridgemesh.crypto.roster_format import ROSTER_MAGIC
@@ -211,7 +212,7 @@ class District:
         card_proof_keys = {item.public_key: item.proof_key for item in pending_members}
         members, identities = [], {}
         with convert_malformed_errors():
-            self._list_founders_proof_keys(pending_members)
+            self._complete_founding_roster(pending_members)
             for applicant in applicants:
                 identity = new_identities.get(applicant)
                 proof_key = b""
@@ -227,13 +228,16 @@ class District:
             self._issuer.complete_statement(time.time())
         return self._commit_members(members, identities)
 
-    def _list_founders_proof_keys(self, pending_members: Sequence[PendingMember]) -> None:
-        """A roster from before 0.2.0 lacks them. It can take them until the first statement."""
+    def _complete_founding_roster(self, pending_members: Sequence[PendingMember] = ()) -> None:
+        """A roster from before 0.2.0 lacks proof keys and the command key. A statement ends its changes."""
+        if self.roster.statements.current:
+            return
         founding = copy(self.roster.founding)
         for key in _collect_proof_keys(list(founding), pending_members, {}):
-            if founding.can_add_proof_key(key.short_address) and not self.roster.statements.current:
+            if founding.can_add_proof_key(key.short_address):
                 sign_change(founding, self._authority, encode_proof_key(key))
-                self.roster.replace_founding(bytes(founding))
+        sign_command_key(founding, self._authority)
+        self.roster.replace_founding(bytes(founding))
 
     def delegate_guests(self, name: str, guest_count: int, lifetime_s: float) -> Delegation:
         delegation = self._issuer.delegate_guests(
@@ -276,6 +280,7 @@ class District:
 
     def upgrade_roster(self) -> None:
         """Add the command key, which a roster of an earlier release lacks. Any other change does so too."""
+        self._complete_founding_roster()
         self._issuer.complete_statement(time.time())
         self._commit_roster()
 

@@ -106,6 +106,7 @@ async function refreshState() {
   // Members change with the roster and the teams. Only the Teams view shows when each was heard.
   const membersVersion = JSON.stringify([
     status.membership?.roster_number,
+    status.membership?.certificate_count,
     teamList.teams.map((team) => [team.name, team.member_count, team.assigned_at_s]),
   ]);
   const hasChanged = membersVersion !== state.membersVersion;
