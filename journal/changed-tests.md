@@ -311,3 +311,33 @@ Their author lists these. Another model read the changes up to d38ca3bc, and fou
 | `test_over_the_air.py`, `test_supervisor.py` | Frequencies must differ only within two hops. The rest follows standby plans and the new reports. | No |
 | `test_frame.py`, `test_cell_headers.py`, `test_wire.py`, `test_modems.py`, `test_sx126x.py`, `test_degrees_and_minutes.py` | They follow the new formats, the longer latency, and a coordinate form that is now accepted. | No |
 | `RADIO_STATE_BYTES_MIN` | 10,688 instead of 10,960, with the owners' table counted separately | No |
+
+# Certificates as the only mechanism
+
+[certificates.md](certificates.md) has the reasons. The tests are in `tests/provisioning/` unless stated. Rows in bold changed their meaning.
+
+| Deleted | Its mechanism |
+| --- | --- |
+| `test_large_updates.py`: `needs_only_the_chunk_that_it_missed`, `end_a_suspension` | The cache of later chunks; unsigned lists of revocations |
+| `test_unsaved_revocation.py`: `reserve_leaves_space`, `failed_write_to_the_reserve`, `grant_that_lists_no_revocations` | Spare roster files; early grants |
+| `test_certified_district.py`: `guests_need_certificates` | The switch |
+
+| Ported | Change |
+| --- | --- |
+| Seven expected failures | They pass unchanged: `added_while_the_handheld_was_off[60]`, `routine_text_after_separate_revocations[4]`, `additions_and_separate_revocations[4]`, `restored_authority_issues`, `busy_chain_of_relays`, and `refuses_every_write` with the statement's number. For `two_histories`, see below. |
+| **`test_forks.py`: `two_histories`** | The second history is a backup, with its own addresses, as `district backup` makes it. A copy by hand still conflicts, which the next test and known-issues.md cover. |
+| **`test_key_convergence.py`: `abandoned_history`, now `another_history`** | Nothing is abandoned. Both coordinators must raise `forked_roster`, instead of one `abandoned_roster`. |
+| **`test_forks.py`: `fork_is_reported…`, both** | Additions alone no longer fork, so the second history also replaces the key. The added coordinator needs no repair. A new test has the fork of an earlier release. |
+| **`test_commands.py`: `spread_between_real_processes`** | A handheld's first use of a later member's call sign is refused, with "try again in a minute". It knew every call sign before. |
+| **`test_commands.py`: `restored_backup_is_reported`** | The original also revokes, for the same reason. `district merge` replaces the copying of `roster.bin`. |
+| **`test_outdated_handheld.py`: `only_a_rejected_emergency`** | A replaced command key lasts seven days, so the test sets that age to 0 to get a rejection. |
+| **`test_issuer.py`: `first_statement_brings_a_node…`, now `valid_only_for_the_last_serial_roster`** | The statement no longer restates serial changes. `upgrade/test_serial_update.py` tests the catching up. |
+| **`console/test_warnings.py`: `expired_guest`** | The text says that its SOS is received. |
+| **`node/certificates/test_admission.py`: `sos_of_an_unknown_member`** | With new draws, the one broadcast within the limit collided with a hidden gateway's beacon, as a founder's would. The handhelds' link is now 15 dB stronger. Limits and seed are unchanged. |
+| `test_large_updates.py`: `passes_an_early_key_on…` and `last_page_of_revocations` | One test with 16, 17 and 79 revocations: a relay takes and grants no key before the last page. |
+| `test_large_updates.py`: `key_overtakes_a_long_update`; `test_key_behind_roster.py`: `relay_with_an_older_roster` | They no longer assert that a node still lacks updates. |
+| `test_key_behind_roster.py`: `chunk_for_an_early_request` | A revoked relay gets the statement too. The case of an unsigned revocation is gone. |
+| `test_unsaved_revocation.py`, `test_full_disk_processes.py`, `test_commands.py`: `unsaved_roster` | The register's writes fail, instead of the roster's. |
+| `messaging/delivery/test_broadcasts.py`: `cannot_read_a_later_broadcast` | A revocation always has a key epoch, so the first step is a statement without its key. |
+| `crypto/test_certified_roster.py`: `member_count` | A founder can no longer have a certificate. |
+| `test_roster.py`, `test_proof_keys.py`, `test_installation.py`, `test_distribution.py`, `node/certificates/test_updater.py`, `incident/test_processes.py`, `upgrade/test_release_directories.py` | Only calls, file names, short addresses and statement numbers. Those about earlier releases' rosters sign them with a helper. |
