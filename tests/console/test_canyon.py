@@ -7,7 +7,7 @@ from support.threaded_cluster import open_threaded_cluster
 
 from ridgemesh.testbed.sim.medium import RadioLink
 
-pytestmark = [pytest.mark.browser, pytest.mark.usefixtures("enable_custody")]
+pytestmark = pytest.mark.browser
 
 ROLES = {"Bravo 1": "handheld", "Bravo 3": "handheld", "North": "gateway", "Base": "coordinator"}
 RADIO_TIMEOUT_MS = 180_000

@@ -1,5 +1,6 @@
 """Banners for a revocation and a forked roster, in districts made by the provisioning commands."""
 
+import re
 import time
 from contextlib import ExitStack
 from pathlib import Path
@@ -79,7 +80,10 @@ def test_sos_without_an_uplink_alerts_a_handheld_in_range(
         if is_acknowledged:
             click_button(page, "Acknowledge")
             expect(phone.locator("#alerts .warning")).to_have_text(
-                "Your SOS was acknowledged by Near. It has not reached command yet."
+                re.compile(
+                    r"^Your SOS was acknowledged by Near\. It has not reached command yet\."
+                    r"( It is carried by Near\.)?$"  # The copy for a carrier may precede the acknowledgement.
+                )
             )
             save_screenshot(phone, "phone-nearby-sos")
 

@@ -7,8 +7,7 @@ from support.simulation import create_simulation
 from ridgemesh.custody.coordinator import CoordinatorCustody
 from ridgemesh.custody.gateway import GatewayCustody
 from ridgemesh.custody.wire import CustodyStatus, Reach
-
-pytestmark = pytest.mark.usefixtures("enable_custody")
+from ridgemesh.gateway.forwarding.backlog import RadioBacklog
 
 
 def create_district(gateway_count):
@@ -147,3 +146,14 @@ def test_checker_reports_a_dropped_proof_of_a_bundle(monkeypatch):
     submit_message(simulation, simulation.handhelds[-1], to="command", text="Found a boot")
     simulation.advance_time(700)
     assert {promise for promise, _ in list_violations(simulation)} == {"P5"}
+
+
+def test_proof_that_a_long_radio_queue_refuses_is_sent_when_it_has_drained(monkeypatch):
+    simulation = create_canyon()
+    hidden = simulation.handhelds[-1]
+    with monkeypatch.context() as patch:
+        patch.setattr(RadioBacklog, "must_defer", lambda *arguments: True)
+        message_id = submit_message(simulation, hidden, to="command", text="Found a boot")
+        simulation.advance_time(200)
+    wait_for_delivery(simulation, hidden, message_id, 30)
+    simulation.assert_promises_kept()

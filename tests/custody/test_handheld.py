@@ -1,10 +1,12 @@
 """Forwarding and carrying, in simulated districts with the promise checker."""
 
 from collections import Counter
+from random import Random
 
 import pytest
 from support.canyon import (
     create_canyon,
+    create_node_without_custody,
     create_team,
     get_custody,
     list_peer_frames,
@@ -13,15 +15,14 @@ from support.canyon import (
     wait_for_delivery,
 )
 from support.membership import revoke_node
-from support.simulation import call_node, create_chain
+from support.simulation import call_node, create_chain, create_simulation
 
 from ridgemesh.core.radio_packet import PacketKind
+from ridgemesh.custody.neighbors import AIRTIME_BURST_S, AIRTIME_SHARE
 from ridgemesh.custody.own_bundles import COPY_COUNTS
 from ridgemesh.custody.ports import MessageClass
 from ridgemesh.custody.store import MEMBER_QUOTA
 from ridgemesh.custody.wire import CustodyStatus, Receipt
-
-pytestmark = pytest.mark.usefixtures("enable_custody")
 
 
 @pytest.mark.parametrize("chain_length", [1, 2])
@@ -203,7 +204,7 @@ def test_thirty_handhelds_without_a_route_keep_the_bounds():
 
 @pytest.mark.slow
 def test_messages_pass_through_two_handhelds_to_a_cell():
-    simulation = create_canyon(2, frequency_count=8, given_plan=True, startup_s=900)
+    simulation = create_canyon(2, radio={"frequency_count": 8}, given_plan=True, startup_s=900)
     rim, _, hidden = simulation.handhelds
     coordinator = simulation.coordinators[0]
     assert rim.get_node_status()["radio"]["cell"]["mode"] == "cell"
@@ -246,9 +247,76 @@ def test_unproven_sos_is_handed_over_at_growing_intervals():
 @pytest.mark.slow
 def test_handheld_that_has_lost_its_cell_searches_before_it_probes():
     links = create_chain("relay0", "handheld1")
-    simulation = create_canyon(extra_links=links, frequency_count=8, given_plan=True, startup_s=900)
+    simulation = create_canyon(
+        extra_links=links, radio={"frequency_count": 8}, given_plan=True, startup_s=900
+    )
     (rim, walker), start_s = simulation.handhelds, simulation.scheduler.now_s
     move_node(simulation, walker, rim)
     message_id = submit_message(simulation, walker, to="command", text="Entering the canyon")
     wait_for_delivery(simulation, walker, message_id, 600)
     assert min(at_s for at_s, *_ in list_peer_frames(simulation) if at_s >= start_s) > start_s + 180
+
+
+@pytest.mark.parametrize("chain_length", [1, 2])
+def test_low_duty_cycle_forwards_only_emergencies(chain_length):
+    simulation = create_canyon(chain_length, radio={"duty_cycle_percent": 1})
+    hidden = simulation.handhelds[-1]
+    submit_message(simulation, hidden, to="command", text="Found a boot")
+    simulation.advance_time(600)
+    assert list_peer_frames(simulation) == []
+    wait_for_delivery(simulation, hidden, submit_message(simulation, hidden, "sos"), 240)
+    simulation.assert_promises_kept()
+
+
+def list_transmissions(**options):
+    links = [
+        *create_chain("gateway0", "relay0", "handheld0", "handheld1"),
+        *create_chain("relay0", "handheld1"),
+    ]
+    simulation = create_simulation(links=links, backbone={"announces_per_s": 0}, **options)
+    for sender, recipient in simulation.handhelds, reversed(simulation.handhelds):
+        sender.send_text(recipient.address, "Segment 3 clear")
+        submit_message(simulation, sender, "sos")
+        simulation.advance_time(600)
+    return [(line["node"], line["at_s"], line["frame"]) for line in simulation.read_trace("transmitted")]
+
+
+def test_district_without_a_dead_zone_has_the_same_trace_without_custody():
+    assert list_transmissions() == list_transmissions(node_factory=create_node_without_custody)
+
+
+def test_handheld_that_decodes_a_relay_without_getting_a_route_sends_no_routine_bundle(monkeypatch):
+    simulation = create_canyon(extra_links=create_chain("relay0", "handheld1"))
+    handheld = simulation.handhelds[1]
+    monkeypatch.setattr(handheld.node.radio._router, "observe_frame", lambda *arguments: None)
+    submit_message(simulation, handheld, to="command", text="Found a boot")
+    for _ in range(30):
+        submit_message(simulation, simulation.handhelds[0], to="command", text="Segment 3 clear")
+        simulation.advance_time(60)
+    assert not handheld.node.radio.is_connected(handheld.host.now_s)
+    assert list_peer_frames(simulation) == []
+
+
+def test_airtime_of_a_handheld_with_a_backlog_is_bounded():
+    simulation = create_canyon()
+    hidden, start_s, duration_s = simulation.handhelds[-1], simulation.scheduler.now_s, 600
+    random = Random(1)
+    for _ in range(60):
+        submit_message(simulation, hidden, to="command", text=random.randbytes(200).hex())
+    simulation.advance_time(duration_s)
+    airtime_s = sum(
+        simulation.scenario.radio.get_airtime_s(len(frame))
+        for at_s, name, frame, _ in list_peer_frames(simulation)
+        if at_s >= start_s and name == hidden.name
+    )
+    assert 0.5 * AIRTIME_SHARE * duration_s < airtime_s < AIRTIME_SHARE * duration_s + 2 * AIRTIME_BURST_S
+
+
+def test_bundle_for_a_departed_member_is_repeated_at_growing_intervals():
+    simulation = create_canyon()
+    rim, hidden = simulation.handhelds
+    move_node(simulation, hidden)
+    simulation.coordinators[0].send_text(hidden.address, "Hold position")
+    start_s = simulation.scheduler.now_s
+    simulation.advance_time(1200)
+    assert sum(at_s >= start_s and name == rim.name for at_s, name, *_ in list_peer_frames(simulation)) <= 14

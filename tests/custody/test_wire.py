@@ -2,7 +2,6 @@
 
 from random import Random
 
-import pytest
 from support.canyon import create_canyon, submit_message, wait_for_delivery
 
 from ridgemesh.core.radio_packet import CUSTODY_KINDS, NEARBY_ADDRESS, Packet
@@ -36,7 +35,6 @@ def test_key_covers_the_body_but_not_the_lifetime_or_the_class():
     assert BUNDLE._replace(body=b"Envelope").key != BUNDLE.key
 
 
-@pytest.mark.usefixtures("enable_custody")
 def test_mutated_payloads_harm_no_role():
     simulation, random = create_canyon(), Random(1)
     rim, hidden = simulation.handhelds

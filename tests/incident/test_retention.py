@@ -352,7 +352,6 @@ def test_single_copies_outlive_the_disk_of_their_owner_while_no_gateway_can_stor
     assert len(rig.list_retained_contents()) == 2
 
 
-@pytest.mark.usefixtures("enable_custody")
 def test_sender_without_a_route_learns_that_its_message_has_a_single_copy():
     simulation = create_canyon()
     hidden = simulation.handhelds[-1]

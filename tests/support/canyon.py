@@ -11,12 +11,12 @@ from ridgemesh.radio.fragments import get_whole_kind
 from ridgemesh.radio.wire.frame import extract_packets
 
 
-def create_canyon(chain_length=1, seed=1, *, extra_links=(), frequency_count=1, **options):
+def create_canyon(chain_length=1, seed=1, *, extra_links=(), radio=None, **options):
     """Return a district with handheld0 on the rim, and a chain of `chain_length` handhelds below it."""
     names = [f"handheld{index}" for index in range(chain_length + 1)]
     links = [*create_chain("gateway0", "relay0", *names), *extra_links]
     options = {"startup_s": 240, "backbone": {"announces_per_s": 0}} | options
-    return create_simulation(seed, links=links, radio={"frequency_count": frequency_count}, **options)
+    return create_simulation(seed, links=links, radio=radio or {}, **options)
 
 
 def create_node_without_custody(context, now_s):

@@ -18,7 +18,7 @@ BUNDLE_BYTES_MAX = 550  # With the header of a packet between handhelds, `PAYLOA
 LIFETIME_S_MAX = 2 * 86_400
 
 _HEADER = struct.Struct(f">BHHH{BUNDLE_ID_BYTES}s")  # flags, source, destination, lifetime in minutes, id
-_EMERGENCY_FLAG, _PROOF_FLAG = 1, 2
+_EMERGENCY_FLAG, _PROOF_FLAG, _LIVE_FLAG = 1, 2, 4
 _PROOF_BODY_BYTES = 32 - BUNDLE_ID_BYTES + SIGNATURE_BYTES
 
 BODY_BYTES_MAX = BUNDLE_BYTES_MAX - _HEADER.size
@@ -34,15 +34,16 @@ class Bundle(NamedTuple):
     lifetime_s: float  # What remains. Holders share no clock, so each subtracts its own uptime.
     is_emergency: bool = False
     is_proof: bool = False
+    is_live: bool = False  # On the mesh: a retry can soon replace its proof, which then needs no receipt.
 
     @property
     def key(self) -> bytes:
         """It covers the body, because no holder can check that an envelope matches `id_prefix`."""
-        content = self._replace(lifetime_s=0, is_emergency=False).encode()
+        content = self._replace(lifetime_s=0, is_emergency=False, is_live=False).encode()
         return blake2s(content, digest_size=BUNDLE_KEY_BYTES).digest()
 
     def encode(self) -> bytes:
-        flags = _EMERGENCY_FLAG * self.is_emergency | _PROOF_FLAG * self.is_proof
+        flags = _EMERGENCY_FLAG * self.is_emergency | _PROOF_FLAG * self.is_proof | _LIVE_FLAG * self.is_live
         lifetime_min = int(min(max(self.lifetime_s, 0), LIFETIME_S_MAX)) // 60
         return _HEADER.pack(flags, self.source, self.destination, lifetime_min, self.id_prefix) + self.body
 
@@ -72,7 +73,9 @@ def parse_bundle(data: bytes) -> Bundle:
         raise MalformedPacketError(
             f"proof bundle has a body of {len(body)} bytes, expected {_PROOF_BODY_BYTES}"
         )
-    return Bundle(source, destination, id_prefix, body, lifetime_s, is_emergency, is_proof)
+    return Bundle(
+        source, destination, id_prefix, body, lifetime_s, is_emergency, is_proof, bool(flags & _LIVE_FLAG)
+    )
 
 
 def has_member_endpoints(source: int, destination: int, roster: Roster) -> bool:

@@ -21,7 +21,7 @@ from ridgemesh.custody.reach import REGISTRATION_INTERVAL_S, ReachRecord, ReachT
 from ridgemesh.custody.wire import NO_ROUTE, CustodyStatus, Reach, Receipt, parse_custody_payload
 
 _REACH_COUNT = 2048
-_HOLDER_WINDOW = 1  # Routine bundles that await one handheld's receipts.
+_HOLDER_WINDOW = 2  # Routine bundles that await one handheld's receipts.
 _SCAN_INTERVAL_S = 5.0
 _RETRY_INTERVAL_S, _EMERGENCY_RETRY_INTERVAL_S = 120.0, 30.0  # They double with each round of the holders.
 _RETRY_INTERVAL_MAX_S = 1800.0

@@ -15,17 +15,24 @@ from ridgemesh.custody.reach import REACH_LIFETIME_S, REGISTRATION_INTERVAL_S
 from ridgemesh.custody.wire import (
     NO_ROUTE,
     REACH_COUNT_MAX,
+    REGISTRATION_KEY,
     PeerFlag,
     PeerPacket,
     PeerType,
     Reach,
     encode_reaches,
 )
+from ridgemesh.radio.access.cells.side_channel import SEARCH_PRIORITY_S
+from ridgemesh.radio.clock import compute_time_scale
 
 PROBE_AIRTIME_SHARE = 0.05  # Of the channel, for the probes of all handhelds in range together.
 
 _PROBE_BYTES = 20
 _BOOT_DELAY_S, _ISOLATION_DELAY_S = 60.0, 15.0  # A relay usually appears within these times.
+# Congestion is no dead zone: a handheld that decodes any relay's frames leaves the channel to the mesh.
+_SILENCE_S, _EMERGENCY_SILENCE_S = 90.0, 20.0
+_LOW_DUTY_SILENCE_S = 600.0  # A relay that has used up its airtime is silent for minutes.
+_EMERGENCY_DELAY_MAX_S = 60.0  # An audible relay may lack an uplink, or be unable to hear this handheld.
 _PROBE_INTERVAL_MIN_S, _PROBE_INTERVAL_GROWTH = 12.0, 1.5
 _EMERGENCY_PROBE_INTERVAL_S, _BUNDLE_PROBE_INTERVAL_S, _IDLE_PROBE_INTERVAL_S = 30.0, 90.0, 240.0
 _FIRST_IDLE_PROBE_S = 30.0
@@ -33,9 +40,11 @@ _FIRST_IDLE_PROBE_S = 30.0
 _OFFER_DELAY_RANGES_S = (0.3, 4.0), (3.0, 7.0), (4.0, 12.0), (4.0, 12.0)
 _SMALL_CROWD_COUNT = 8  # In a larger one, a source soon hears enough carriers without their offers.
 _RELAYED_OFFER_COUNT = 4  # Of the handhelds that have only an upstream, about this many answer a probe.
+_OFFER_COUNT = 2  # After this many other offers of a route as good, a handheld omits its own.
 _URGENT_PROBE_COUNT = 2  # The first for an emergency.
 _UPSTREAM_COUNT = 2  # It registers with this many, so that a modified one cannot hide it.
-_NEW_REPORT_DELAY_S, _RENEWAL_DELAY_S = 3.0, 90.0
+_REPORT_DELAY_S, _REPORT_RETRY_DELAY_S = 5.0, 90.0
+_PRESENCE_S = 1.5 * REGISTRATION_INTERVAL_S  # A dependent that is silent for longer counts as carried.
 _DEPENDENT_COUNT_MAX = 128
 
 
@@ -50,11 +59,13 @@ class Demand(NamedTuple):
 
     has_bundles: bool = False  # For the network.
     has_emergency: bool = False
+    has_own_emergency: bool = False
     needs_carriers: bool = False
     needs_upstreams: bool = False  # The present ones have taken a message twice, and brought no proof.
+    needs_detour: bool = False  # Three times. A route of the same length is then of use too.
 
 
-class Discovery:
+class PeerDiscovery:
     def __init__(
         self,
         address: int,
@@ -65,7 +76,12 @@ class Discovery:
         now_s: float,
     ) -> None:
         self.is_connected = False
-        self._boot_end_s = now_s + _BOOT_DELAY_S
+        self._boot_end_s = now_s + (SEARCH_PRIORITY_S if radio.has_side_channel else _BOOT_DELAY_S)
+        self._silence_s = (
+            SEARCH_PRIORITY_S if radio.has_side_channel else _SILENCE_S * compute_time_scale(parameters)
+        )
+        self._has_routine_bundles = parameters.allows_overtaking  # A low duty cycle allows only emergencies.
+        self._boot_s = self._connected_s = now_s
         self.isolation_start_s = self._boot_end_s  # Infinite while a relay is in range.
         self.timer_s = math.inf
         self._address = address
@@ -87,16 +103,22 @@ class Discovery:
         if self.is_connected or not self._radio.is_isolated(now_s):
             self.isolation_start_s = math.inf
         else:
-            self.isolation_start_s = min(
-                self.isolation_start_s, max(now_s + _ISOLATION_DELAY_S, self._boot_end_s)
+            self.isolation_start_s = max(
+                min(self.isolation_start_s, now_s + _ISOLATION_DELAY_S),
+                self._radio.relay_frame_s + self._silence_s,
+                self._boot_end_s,
             )
+        if self.is_connected or previous[0]:
+            self._connected_s = now_s
         upstreams = [] if self.is_connected else self._links.list_upstreams(now_s)
         hop_count = 0 if self.is_connected else upstreams[0].hop_count + 1 if upstreams else NO_ROUTE
-        self._radio.follow_channel(upstreams[0].channel if upstreams else None)
+        self._radio.follow_channel(
+            *((upstreams[0].channel, upstreams[0].cell_channel) if upstreams else (None, None))
+        )
         if hop_count != self._links.hop_count:
             self._links.hop_count, self._probe_count = hop_count, 0
             if hop_count < HANDHELD_HOP_COUNT_MAX:
-                self._schedule_report(self._dependents, _NEW_REPORT_DELAY_S, now_s)
+                self._schedule_report(self._dependents, _REPORT_DELAY_S, now_s)
         return previous != (self.is_connected, self.isolation_start_s, hop_count)
 
     def find_next_hop(self, member: int, now_s: float) -> PeerNeighbor | None:
@@ -112,20 +134,27 @@ class Discovery:
             if now_s < dependent.heard_s + REACH_LIFETIME_S
         ]
 
+    def is_in_reach(self, member: int, now_s: float) -> bool:
+        """Return whether `member` is a dependent that has been heard within its registration interval."""
+        dependent = self._dependents.get(member)
+        return bool(dependent and dependent.hop_count != NO_ROUTE and now_s < dependent.heard_s + _PRESENCE_S)
+
     def record_dependents(
-        self, next_hop: int, reaches: Iterable[Reach], is_renewal: bool, now_s: float
+        self, next_hop: int, reaches: Iterable[Reach], is_registration: bool, now_s: float
     ) -> None:
-        """Note that `next_hop` reaches these members. With `is_renewal`, report the known ones too."""
+        """Note that `next_hop` reaches these members. A bundle only confirms a known way, or adds a first."""
         for member, _, hop_count in reaches:
             previous = self._dependents.get(member)
             dependent = _Dependent(next_hop, min(hop_count + 1, NO_ROUTE), now_s)
-            is_known = previous is not None and now_s < previous.heard_s + 1.5 * REGISTRATION_INTERVAL_S
-            if member == self._address or (is_known and not is_renewal):
+            is_known = previous is not None and now_s < previous.heard_s + _PRESENCE_S
+            is_unchanged = is_known and previous is not None and previous.hop_count == dependent.hop_count
+            if member == self._address or (is_known and not (is_registration or is_unchanged)):
                 continue
             self._dependents.pop(member, None)
             insert_bounded(self._dependents, member, dependent, _DEPENDENT_COUNT_MAX)
-            is_unchanged = is_known and previous is not None and previous.hop_count == dependent.hop_count
-            self._schedule_report([member], _RENEWAL_DELAY_S if is_unchanged else _NEW_REPORT_DELAY_S, now_s)
+            self._schedule_report(
+                [member], REGISTRATION_INTERVAL_S if is_unchanged else _REPORT_DELAY_S, now_s
+            )
 
     def record_carried_sources(self, sources: Iterable[int], now_s: float) -> None:
         """Report the members whose bundles this handheld has carried to a route. It may return to them."""
@@ -134,12 +163,12 @@ class Discovery:
             if dependent is None or now_s > dependent.heard_s + REGISTRATION_INTERVAL_S:
                 self._dependents.pop(source, None)
                 insert_bounded(self._dependents, source, _Dependent(0, NO_ROUTE, now_s), _DEPENDENT_COUNT_MAX)
-                self._schedule_report([source], _NEW_REPORT_DELAY_S, now_s)
+                self._schedule_report([source], _REPORT_DELAY_S, now_s)
 
     def observe_packet(self, sender: int, packet: PeerPacket, now_s: float) -> None:
         """Ask an overheard handheld for an offer if its route is shorter."""
         links = self._links
-        is_isolated = now_s >= self.isolation_start_s or links.hop_count != NO_ROUTE
+        is_isolated = now_s >= self.isolation_start_s and self._has_routine_bundles
         if is_isolated and packet.hop_count + 1 < links.hop_count and now_s >= self._targeted_probe_s:
             self._targeted_probe_s = now_s + self._probe_spacing_s * links.count_crowd(
                 now_s
@@ -152,26 +181,39 @@ class Discovery:
         self.update_state(now_s)
         neighbor, crowd_count = links.get_neighbor(prober, now_s), links.count_crowd(now_s)
         is_known = neighbor is not None and now_s < neighbor.verified_s + REGISTRATION_INTERVAL_S
-        is_carrier = probe.flags & PeerFlag.NEEDS_CARRIERS and (is_urgent or not is_known)
+        needs_more = bool(probe.flags & PeerFlag.NEEDS_CARRIERS)
+        is_carrier = needs_more and probe.hop_count == NO_ROUTE and (is_urgent or not is_known)
         is_upstream = links.hop_count == 0 or (
-            links.hop_count < min(HANDHELD_HOP_COUNT_MAX, probe.hop_count + 1)
+            links.hop_count < min(HANDHELD_HOP_COUNT_MAX, probe.hop_count + needs_more)
             and self._random.random() * crowd_count < _RELAYED_OFFER_COUNT
         )
         if probe.target:
-            links.schedule_offer(prober, probe, 0, False, now_s)
+            links.schedule_offer(prober, probe, 0, math.inf, now_s)
         elif is_upstream or (is_carrier and crowd_count <= _SMALL_CROWD_COUNT):
             delay_s = self._random.uniform(*_OFFER_DELAY_RANGES_S[links.hop_count])
-            links.schedule_offer(prober, probe, delay_s, is_upstream and not is_urgent, now_s)
+            rival_count_max = _OFFER_COUNT if is_upstream and not is_urgent else _SMALL_CROWD_COUNT
+            links.schedule_offer(prober, probe, delay_s, rival_count_max, now_s)
 
     def handle_timer(self, demand: Demand, now_s: float) -> None:
         """Send the report, registration or probe that is due, and set `timer_s`."""
         if self.is_connected:
             self._send_report(now_s)
             self.timer_s = min(self._report_due_s, self._links.invite_dependents(now_s))
-        elif now_s < self.isolation_start_s and not demand.has_emergency:
-            self.timer_s = self.isolation_start_s
+        elif now_s < (start_s := self._get_start_s(demand)):
+            self.timer_s = start_s
         else:
             self.timer_s = min(self._register(now_s), self._probe(demand, now_s))
+
+    def _get_start_s(self, demand: Demand) -> float:
+        """Return when a handheld without a route may start to probe and to register."""
+        if not self._has_routine_bundles:
+            start_s = max(self._radio.relay_frame_s + _LOW_DUTY_SILENCE_S, self._boot_end_s)
+            return start_s if demand.has_emergency else math.inf
+        emergency_start_s = min(
+            max(self._radio.relay_frame_s, self._boot_s) + _EMERGENCY_SILENCE_S,
+            self._connected_s + _EMERGENCY_DELAY_MAX_S,
+        )
+        return min(self.isolation_start_s, emergency_start_s if demand.has_own_emergency else math.inf)
 
     def _schedule_report(self, members: Iterable[int], delay_s: float, now_s: float) -> None:
         self._unreported.update(members)
@@ -179,9 +221,10 @@ class Discovery:
             self._report_due_s = min(self._report_due_s, now_s + delay_s)
 
     def _take_unreported(self, now_s: float) -> list[Reach]:
-        """A member that has not been heard for an interval may be out of range, and counts as carried."""
+        """Each report also renews the members in reach, so that a team needs one in an interval."""
+        self._unreported.update(member for member in self._dependents if self.is_in_reach(member, now_s))
         reaches = [
-            Reach(member, self._address, hop_count if now_s < heard_s + REGISTRATION_INTERVAL_S else NO_ROUTE)
+            Reach(member, self._address, hop_count if now_s < heard_s + _PRESENCE_S else NO_ROUTE)
             for member, (_, hop_count, heard_s) in reversed(self._dependents.items())
             if now_s < heard_s + REACH_LIFETIME_S and (member in self._unreported or not self.is_connected)
         ]
@@ -192,7 +235,7 @@ class Discovery:
         if now_s >= self._report_due_s and (reaches := self._take_unreported(now_s)):
             packet = Packet(PacketKind.CUSTODY, self._address, UPLINK_ADDRESS, encode_reaches(reaches))
             if not self._radio.send_packet(packet, now_s):
-                self._schedule_report((reach.member for reach in reaches), _RENEWAL_DELAY_S, now_s)
+                self._schedule_report((reach.member for reach in reaches), _REPORT_RETRY_DELAY_S, now_s)
 
     def _register(self, now_s: float) -> float:
         """Return when the next registration is due."""
@@ -206,11 +249,11 @@ class Discovery:
         due_s = self._report_due_s if upstreams else math.inf
         for upstream in upstreams:
             upstream_due_s = max(upstream.registered_s + REGISTRATION_INTERVAL_S, upstream.get_ready_s(now_s))
-            if now_s >= upstream_due_s and links.is_idle:
+            if now_s >= upstream_due_s and links.can_send(False, now_s):
                 packet = PeerPacket(
                     PeerType.REGISTER, upstream.address, 0, encode_reaches(self._take_unreported(now_s))
                 )
-                links.send_request(upstream, packet, b"", False, now_s)
+                links.send_request(upstream, packet, REGISTRATION_KEY, False, now_s)
             due_s = min(due_s, upstream_due_s)
         return due_s
 
@@ -236,14 +279,21 @@ class Discovery:
             due_s = self._probed_s + _BUNDLE_PROBE_INTERVAL_S * self._probe_jitter
         spacing_s = self._probe_spacing_s * links.count_crowd(now_s) * max(self._probe_jitter, 1)
         due_s = max(due_s, self._probed_s + spacing_s)
-        if now_s < due_s or not links.is_idle:
+        if now_s < due_s or not links.can_send(demand.has_emergency, now_s):
             return due_s
-        is_urgent = has_upstream or (demand.has_emergency and self._probe_count < _URGENT_PROBE_COUNT)
+        is_urgent = has_upstream or (demand.has_own_emergency and self._probe_count < _URGENT_PROBE_COUNT)
         links.send_probe(
-            PeerFlag.NEEDS_CARRIERS * demand.needs_carriers | PeerFlag.IS_URGENT * is_urgent, now_s
+            PeerFlag.NEEDS_CARRIERS * (demand.needs_detour if has_upstream else demand.needs_carriers)
+            | PeerFlag.IS_URGENT * is_urgent,
+            now_s,
         )
         self._probed_s, self._probe_count, self._probe_jitter = now_s, self._probe_count + 1, 0.0
         return now_s + spacing_s
+
+    def confirm_registration(self, upstream: PeerNeighbor, is_explicit: bool, now_s: float) -> None:
+        """The receipt of a bundle renews a registration that lists no other member."""
+        if is_explicit or (upstream.registered_s > -math.inf and not self.list_dependents(now_s)):
+            upstream.registered_s = now_s
 
     def restart_probes(self) -> None:
         """Probe at the shortest interval again, because this handheld has a new bundle."""

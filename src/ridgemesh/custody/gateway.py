@@ -30,7 +30,8 @@ RADIO_ATTEMPT_COUNT_MAX = 24  # Of one bundle for a handheld. Its sender may dep
 _REACH_COUNT = 256
 GATEWAY_STORE_BYTES = GATEWAY_LIMITS.size_bytes + _REACH_COUNT * FlashReachTable.RECORD_BYTES
 
-_RECEIPT_DELAY_S, _COORDINATOR_RECEIPT_DELAY_S = 20.0, 10.0  # A proof within this time replaces the receipt.
+_RECEIPT_DELAY_S, _COORDINATOR_RECEIPT_DELAY_S = 45.0, 10.0  # A proof within this time replaces the receipt.
+_RECEIPT_DUE, _LIVE_RECEIPT_DUE = 1, 2  # Values of `Entry.copy_count`.
 _RETRY_INTERVALS_S = 150.0, 600.0, 3600.0  # The last one repeats.
 _EMERGENCY_RETRY_INTERVALS_S = 25.0, 25.0, 60.0, 120.0, 600.0
 _COORDINATOR_RETRY_INTERVALS_S = 20.0, 40.0, 60.0  # These attempts use no airtime.
@@ -38,12 +39,13 @@ _RELEASE_INTERVAL_S = 2.0  # Between retries, so that a backlog leaves the dispa
 _BOOT_RELEASE_INTERVAL_S = (
     30.0  # Their destinations are probably still off, which costs each hop its retries.
 )
+_DEFERRAL_S, _REPLY_DEFERRAL_S = 60.0, 10.0
 _MENTION_GAP_S = 40.0  # A mention so soon after an attempt has crossed it.
 
 
 class GatewayPort(Protocol):
-    def send_custody_packet(self, packet: Packet, now_s: float) -> None:
-        """Deliver `packet` to a whitelisted handheld, to a coordinator, to command or to a gateway."""
+    def send_custody_packet(self, packet: Packet, now_s: float, is_reply: bool = False) -> bool:
+        """Deliver `packet` to a member, or return False if the radio's queue is too long for it."""
 
     def announce_custody_packet(self, packet: Packet, roles: Collection[Role], now_s: float) -> None:
         """Send one copy of `packet` to each other member with one of `roles`."""
@@ -129,7 +131,7 @@ class GatewayCustody:
         if role is Role.HANDHELD:
             self._accept_deposit(bundle, depositor, proven_entries, now_s)
         elif role is Role.COORDINATOR and proven_entries:  # A peer's proof is in that peer's custody.
-            self._accept_proof(bundle, proven_entries[-1].depositor, proven_entries[-1].holder, now_s)
+            self._accept_proof(bundle, proven_entries[-1].depositor, proven_entries[-1], now_s)
 
     def _accept_deposit(
         self, bundle: Bundle, depositor: int, proven_entries: list[Entry], now_s: float
@@ -141,17 +143,17 @@ class GatewayCustody:
                     bundle.create_packet(self._address, 0), [Role.GATEWAY], now_s
                 )
             is_stored = self._accept_proof(
-                bundle, depositor, proven_entries[-1].holder if proven_entries else 0, now_s
+                bundle, depositor, proven_entries[-1] if proven_entries else None, now_s
             )
-            self._send_receipt(
-                depositor, CustodyStatus.WAITING if is_stored else CustodyStatus.FULL, bundle.key, now_s
-            )
+            if not bundle.is_live:
+                status = CustodyStatus.WAITING if is_stored else CustodyStatus.FULL
+                self._send_receipt(depositor, status, bundle.key, now_s)
         elif held_proof := store.find_proof(bundle, self._roster, now_s):
             held_proof[0].holder = depositor
             self._send_entry(held_proof[0], now_s, depositor)
         elif entry := store.add_bundle(bundle, bundle.source, depositor, False, now_s):
             is_new = not entry.holder
-            entry.holder, entry.copy_count = depositor, 1
+            entry.holder, entry.copy_count = depositor, _LIVE_RECEIPT_DUE if bundle.is_live else _RECEIPT_DUE
             is_for_handheld = self._roster.get_role(entry.destination) is Role.HANDHELD
             if is_new or not is_for_handheld:
                 self._send_entry(entry, now_s)
@@ -160,18 +162,24 @@ class GatewayCustody:
         else:
             self._send_receipt(depositor, CustodyStatus.FULL, bundle.key, now_s)
 
-    def _accept_proof(self, proof: Bundle, depositor: int, holder: int, now_s: float) -> bool:
-        """`holder` is the handheld that deposited its message here, if any."""
+    def _accept_proof(self, proof: Bundle, depositor: int, message: Entry | None, now_s: float) -> bool:
+        """`message` is the entry that `proof` answers, if that was deposited here."""
+        holder = message.holder if message else 0
+        if message and message.copy_count == _LIVE_RECEIPT_DUE:
+            packet = proof._replace(is_live=True).create_packet(self._address, holder)
+            if self._port.send_custody_packet(packet, now_s, True):
+                return True
+        proof = proof._replace(is_live=False)
         is_for_handheld = self._roster.get_role(proof.destination) is Role.HANDHELD
         account = proof.destination if is_for_handheld else proof.source
         entry = self.store.add_bundle(proof, account, depositor, True, now_s)
         if entry is None:  # It is sent once, and the sender's next attempt brings another.
             self._port.send_custody_packet(
-                proof.create_packet(self._address, holder or proof.destination), now_s
+                proof.create_packet(self._address, holder or proof.destination), now_s, True
             )
         elif not entry.attempt_count:
             entry.holder = holder
-            self._send_entry(entry, now_s, holder)
+            self._send_entry(entry, now_s)
         return entry is not None
 
     def _apply_receipt(self, receipt: Receipt, sender: int) -> None:
@@ -213,13 +221,18 @@ class GatewayCustody:
             self.store.remove_entry(entry)
         elif bundle := self.store.read_bundle(entry, now_s):
             targets = [record.holder for record in self._reaches.list_holders(entry.destination, now_s)]
-            if entry.status != CustodyStatus.WAITING:  # No mention has caused this attempt.
+            if entry.is_proof and entry.holder and not entry.attempt_count:
+                targets = [entry.holder]
+            elif entry.status != CustodyStatus.WAITING:  # No mention has caused this attempt.
                 targets += [entry.holder] * (entry.is_proof and entry.holder not in (0, *targets))
                 targets = [*targets, *targets, entry.destination]
             target = target or (targets[entry.attempt_count % len(targets)] if targets else entry.destination)
-            self._port.send_custody_packet(bundle.create_packet(self._address, target), now_s)
-            entry.attempt_count, entry.status = entry.attempt_count + 1, CustodyStatus.FULL
-            self._schedule_retry(entry, now_s)
+            is_reply = entry.is_proof and not entry.attempt_count
+            if self._port.send_custody_packet(bundle.create_packet(self._address, target), now_s, is_reply):
+                entry.attempt_count, entry.status = entry.attempt_count + 1, CustodyStatus.FULL
+                self._schedule_retry(entry, now_s)
+            else:  # A refusal is no attempt.
+                self._set_due_time(entry, now_s + (_REPLY_DEFERRAL_S if is_reply else _DEFERRAL_S))
 
     def _get_retry_interval_s(self, entry: Entry) -> float:
         intervals_s = _EMERGENCY_RETRY_INTERVALS_S if entry.is_emergency else _RETRY_INTERVALS_S
@@ -227,7 +240,7 @@ class GatewayCustody:
             return _COORDINATOR_RETRY_INTERVALS_S[
                 0 if entry.is_emergency else min(entry.attempt_count, 3) - 1
             ]
-        return intervals_s[min(entry.attempt_count, len(intervals_s)) - 1]
+        return intervals_s[min(max(entry.attempt_count, 1), len(intervals_s)) - 1]
 
     def _schedule_retry(self, entry: Entry, sent_s: float) -> None:
         self._set_due_time(entry, sent_s + self._get_retry_interval_s(entry))

@@ -16,13 +16,14 @@ from ridgemesh.core.ports import Flash, RadioParameters
 from ridgemesh.core.radio_packet import NEARBY_ADDRESS, UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.crypto.roster import Role, Roster
 from ridgemesh.custody.bundle import Bundle, has_member_endpoints, is_bundle_valid, parse_bundle
-from ridgemesh.custody.discovery import Demand, Discovery
+from ridgemesh.custody.discovery import Demand, PeerDiscovery
 from ridgemesh.custody.neighbors import FAILURE_COUNT_MAX, HANDHELD_HOP_COUNT_MAX, NeighborLinks, PeerNeighbor
 from ridgemesh.custody.own_bundles import COPY_COUNTS, OwnBundle, OwnBundles
 from ridgemesh.custody.ports import Custody, EndpointPort, NeighborRadio
 from ridgemesh.custody.store import HANDHELD_LIMITS, BundleStore, Entry
 from ridgemesh.custody.wire import (
     NO_ROUTE,
+    REGISTRATION_KEY,
     CustodyStatus,
     PeerFlag,
     PeerPacket,
@@ -35,7 +36,11 @@ from ridgemesh.custody.wire import (
 
 COPY_AIRTIME_SHARE = 0.15  # Of the channel, for the routine copies of all handhelds in range together.
 
-_UPLOAD_WINDOW = 1  # Routine bundles on their way to a gateway. A congested route then lowers their rate.
+# Routine bundles on their way to a gateway. A congested route then lowers their rate.
+_UPLOAD_WINDOW, _CELL_UPLOAD_WINDOW = 2, 5
+_RECEIPT_DELAY_S = 40.0  # A message that has been passed on by then needs no receipt to the network.
+_DETOUR_ATTEMPT_COUNT = 3
+_LOW_DUTY_COPY_COUNT, _LOW_DUTY_RECEIPT_TIMEOUT_S = 2, 180.0
 _RECEIPT_TIMEOUT_S, _EMERGENCY_RECEIPT_TIMEOUT_S = 75.0, 30.0
 # From a handover until a message that is still unproven is handed over again.
 _RETRY_GROWTH = 1.5
@@ -44,7 +49,6 @@ _RETRY_INTERVAL_MAX_S, _EMERGENCY_RETRY_INTERVAL_MAX_S = 1800.0, 300.0
 _WAITING_INTERVAL_S = 1800.0  # The same after a gateway has taken it. That gateway may lose its disk.
 _DUPLICATE_AGE_S = 30.0  # A bundle that returns so soon after its handover follows a lost receipt.
 _PROBED_ATTEMPT_COUNT = 5  # After this many handovers, the recipient is probably off.
-_VERIFICATION_AGE_MAX_S = 120.0  # Of a neighbor that gets its proof in a single transmission.
 _RECEIPT_BYTES = 30
 _NEWCOMER_DELAY_S = 300.0  # By then, each handheld that was in range from the start has been heard.
 _STATE_INTERVAL_S, _BUSY_INTERVAL_S, _IDLE_INTERVAL_S = 2.0, 1.0, 30.0
@@ -71,10 +75,10 @@ class HandheldCustody:
         self._radio = radio
         self._parameters = parameters
         self._links = NeighborLinks(address, radio, parameters, random)
-        self._discovery = Discovery(address, radio, self._links, parameters, random, now_s)
-        # Under a low duty cycle, timeouts are usual, and a gateway has no airtime for retries of its own.
+        self._discovery = PeerDiscovery(address, radio, self._links, parameters, random, now_s)
         self._own = OwnBundles(address, endpoint, self.store, self._discovery, parameters.allows_overtaking)
         self._uploads: dict[bytes, tuple[Packet, float]] = {}  # By key, each with its timeout.
+        self._delayed_receipts: dict[bytes, tuple[int, float]] = {}  # By key, with the target and the time.
         self._handover_times_s: OrderedDict[bytes, float] = OrderedDict()  # By key.
         self._copy_allowed_s = self._state_due_s = -math.inf
         self._pending_count = 0
@@ -146,9 +150,13 @@ class HandheldCustody:
         self.timer_s = now_s
         if packet.kind is PacketKind.BUNDLE:
             bundle = parse_bundle(packet.payload)
-            if status := self._accept_bundle(bundle, packet.source, True, now_s):
-                receipt = status.create_packet(self._address, packet.source)
-                self._radio.send_packet(receipt, now_s)
+            receipt = self._accept_bundle(bundle, packet.source, True, now_s)
+            if receipt is None or (bundle.is_proof and bundle.is_live):
+                return
+            if receipt.status is CustodyStatus.FORWARDED and not bundle.is_proof:
+                self._delayed_receipts.setdefault(bundle.key, (packet.source, now_s + _RECEIPT_DELAY_S))
+            else:
+                self._radio.send_packet(receipt.create_packet(self._address, packet.source), now_s)
         elif isinstance(payload := parse_custody_payload(packet.payload), Receipt):
             self._end_upload(payload.key)
             self._apply_receipt(payload, packet.source, now_s)
@@ -179,11 +187,9 @@ class HandheldCustody:
         links, sender = self._links, neighbor.address
         self._discovery.update_state(now_s)
         match packet.peer_type:
-            case PeerType.OFFER if links.request and links.request.target == sender:
-                if not links.request.key:
-                    neighbor.registered_s = now_s
-                links.finish_request()  # After a bundle, the offer brings the neighbor's new token.
             case PeerType.OFFER:
+                if links.request and links.request.target == sender:
+                    links.finish_request()  # The offer brings the neighbor's new token.
                 if now_s > neighbor.registered_s + _RECEIPT_TIMEOUT_S:  # It may have restarted.
                     neighbor.registered_s = -math.inf
                 neighbor.is_dependent = False
@@ -192,10 +198,12 @@ class HandheldCustody:
             case PeerType.REGISTER if isinstance(reaches := parse_custody_payload(packet.body), list):
                 neighbor.is_dependent = True
                 self._discovery.record_dependents(sender, [Reach(sender, sender, 0), *reaches], True, now_s)
-                links.send_reply(neighbor, PeerType.OFFER, b"", False, now_s)
+                body = Receipt(CustodyStatus.FORWARDED, REGISTRATION_KEY).encode()
+                links.send_reply(neighbor, PeerType.RECEIPT, body, False, now_s)
             case PeerType.RECEIPT if isinstance(receipt := parse_custody_payload(packet.body), Receipt):
                 if links.request == (sender, receipt.key):
                     links.finish_request()
+                self._discovery.confirm_registration(neighbor, receipt.key == REGISTRATION_KEY, now_s)
                 self._apply_receipt(receipt, sender, now_s)
             case PeerType.BUNDLE:
                 bundle, is_inbound = parse_bundle(packet.body), bool(packet.flags & PeerFlag.IS_INBOUND)
@@ -302,6 +310,8 @@ class HandheldCustody:
         """Return the next hop toward the destination: a neighbor, `UPLINK_ADDRESS`, or None."""
         links, discovery = self._links, self._discovery
         neighbors = [links.get_neighbor(entry.destination, now_s)]
+        if neighbors[0] and not neighbors[0].hop_count and self._radio.is_intermittent:
+            neighbors = []  # It has a cell of its own, and listens there.
         # A bundle that a neighbor has passed inward gets only one more hop, and so cannot loop.
         if not (entry.is_inbound and self._roster.get_role(entry.depositor) is Role.HANDHELD):
             next_hop = discovery.find_next_hop(entry.destination, now_s)
@@ -315,7 +325,7 @@ class HandheldCustody:
             hop for hop in inward_hops[:1] if hop.failure_count < FAILURE_COUNT_MAX
         ]
         if not discovery.is_connected:
-            hop_count_max = links.hop_count - bool(entry.depositor)  # Only its source may send it sideways.
+            hop_count_max = links.hop_count - (not _needs_detour(entry))
             routes += [
                 o for o in links.list_upstreams(now_s) if o.hop_count <= hop_count_max and o not in routes
             ]
@@ -335,6 +345,7 @@ class HandheldCustody:
         links.handle_timer(now_s)
         discovery.update_state(now_s)
         self._check_uploads(now_s)
+        self._send_delayed_receipts(now_s)
         entries = store.list_current_entries(self._roster, now_s)
         entries.sort(key=lambda entry: self._rank_entry(entry, now_s))
         time_s, due_s = store.get_time_s(now_s), now_s + _IDLE_INTERVAL_S if entries else math.inf
@@ -375,40 +386,45 @@ class HandheldCustody:
                 entry.destination, now_s
             )
             self._send_to_neighbor(entry, hop, is_inward, now_s)
-        elif entry.is_emergency or len(self._uploads) < _UPLOAD_WINDOW:
-            bundle = self.store.read_bundle(entry, now_s)
-            packet = bundle and bundle.create_packet(self._address, UPLINK_ADDRESS)
-            if packet and self._radio.send_packet(packet, now_s):
-                self._uploads[entry.key] = packet, math.inf
-                if entry.depositor:
-                    self._discovery.record_carried_sources([entry.source], now_s)
+        else:
+            self._upload_entry(entry, now_s)
+
+    def _upload_entry(self, entry: Entry, now_s: float) -> None:
+        is_present = not entry.depositor or self._discovery.is_in_reach(entry.source, now_s)
+        is_live = is_present and not entry.is_emergency
+        window = _CELL_UPLOAD_WINDOW if self._radio.is_intermittent else _UPLOAD_WINDOW
+        if len(self._uploads) >= window and not (entry.is_emergency or (is_live and entry.is_proof)):
+            return
+        bundle = self.store.read_bundle(entry, now_s)
+        packet = bundle and bundle._replace(is_live=is_live).create_packet(self._address, UPLINK_ADDRESS)
+        if not (packet and self._radio.send_packet(packet, now_s)):
+            return
+        if is_live and entry.is_proof:
+            self._finish_handover(entry, now_s)
+        else:
+            self._uploads[entry.key] = packet, math.inf
+        if not is_present:
+            self._discovery.record_carried_sources([entry.source], now_s)
+
+    def _send_delayed_receipts(self, now_s: float) -> None:
+        for key, (target, due_s) in list(self._delayed_receipts.items()):
+            is_held = self.store.find_entry(key) is not None
+            if is_held and now_s >= due_s:
+                self._radio.send_packet(
+                    Receipt(CustodyStatus.FORWARDED, key).create_packet(self._address, target), now_s
+                )
+            if not is_held or now_s >= due_s:
+                del self._delayed_receipts[key]
 
     def _send_to_neighbor(self, entry: Entry, neighbor: PeerNeighbor, is_inbound: bool, now_s: float) -> bool:
-        if not (self._links.is_idle and (bundle := self.store.read_bundle(entry, now_s))):
+        can_send = self._links.can_send(entry.is_emergency, now_s)
+        if not (can_send and (bundle := self.store.read_bundle(entry, now_s))):
             return False
         packet = PeerPacket(
             PeerType.BUNDLE, neighbor.address, PeerFlag.IS_INBOUND * is_inbound, bundle.encode()
         )
-        if self._needs_receipt(entry, neighbor, now_s):
-            self._links.send_request(neighbor, packet, entry.key, entry.is_emergency, now_s)
-        else:
-            self._links.send_unacknowledged_packet(neighbor, packet, now_s)
-            self._finish_handover(entry, now_s)
+        self._links.send_request(neighbor, packet, entry.key, entry.is_emergency, now_s)
         return True
-
-    def _needs_receipt(self, entry: Entry, neighbor: PeerNeighbor, now_s: float) -> bool:
-        """A routine proof gets one transmission on its last hop, if a retry of its message can replace it.
-
-        The forwarder hears the relays and the destination does not, so most losses there are of receipts.
-        """
-        return (
-            entry.is_emergency
-            or not entry.is_proof
-            or neighbor.address != entry.destination
-            or now_s > neighbor.verified_s + _VERIFICATION_AGE_MAX_S
-            or self._links.hop_count == NO_ROUTE
-            or self._radio.has_side_channel
-        )
 
     def _finish_handover(self, entry: Entry, now_s: float) -> None:
         self.store.remove_entry(entry)
@@ -417,9 +433,13 @@ class HandheldCustody:
     def _copy_to_carriers(self, entries: list[Entry], now_s: float) -> Demand:
         """Give one of the own bundles among `entries`, which have no working route, to one more carrier."""
         links = self._links
-        demand = Demand(bool(entries), any(entry.is_emergency for entry in entries))
-        demand = demand._replace(
-            needs_upstreams=any(1 < e.attempt_count <= _PROBED_ATTEMPT_COUNT for e in entries)
+        emergencies = [entry for entry in entries if entry.is_emergency]
+        demand = Demand(
+            has_bundles=bool(entries),
+            has_emergency=bool(emergencies),
+            has_own_emergency=any(not entry.depositor for entry in emergencies),
+            needs_upstreams=any(1 < e.attempt_count <= _PROBED_ATTEMPT_COUNT for e in entries),
+            needs_detour=any(map(_needs_detour, entries)),
         )
         neighbors = [other for other in links.list_neighbors(now_s) if now_s >= other.get_ready_s(now_s)]
         for entry in entries:
@@ -427,6 +447,8 @@ class HandheldCustody:
                 continue
             record = self._own.get_record(entry, now_s)
             copy_count = COPY_COUNTS[record.message_class]
+            if not self._parameters.allows_overtaking:  # Each carrier's upload costs the gateway a proof.
+                copy_count = _LOW_DUTY_COPY_COUNT
             since_s = max(record.created_s, self._discovery.isolation_start_s + _NEWCOMER_DELAY_S)
             candidates = [
                 other
@@ -467,6 +489,8 @@ class HandheldCustody:
                 self._end_upload(key)
             elif timeout_s == math.inf and not self._radio.is_queued(packet):
                 duration_s = _EMERGENCY_RECEIPT_TIMEOUT_S if packet.is_emergency else _RECEIPT_TIMEOUT_S
+                if not self._parameters.allows_overtaking:
+                    duration_s = _LOW_DUTY_RECEIPT_TIMEOUT_S
                 self._uploads[key] = packet, now_s + duration_s
             elif now_s >= timeout_s:
                 self._end_upload(key)
@@ -477,6 +501,11 @@ class HandheldCustody:
     def _end_upload(self, key: bytes) -> None:
         if upload := self._uploads.pop(key, None):
             self._radio.cancel_packet(upload[0])
+
+
+def _needs_detour(entry: Entry) -> bool:
+    """Only its source may send a bundle sideways. A teammate usually has the same, congested upstream."""
+    return not entry.depositor and entry.attempt_count >= _DETOUR_ATTEMPT_COUNT
 
 
 def _is_request(packet: PeerPacket) -> bool:

@@ -1,6 +1,6 @@
 """A handheld's links to other handhelds: discovery, proof of freshness, and one exchange at a time.
 
-    PROBE -> OFFER -> REGISTER -> OFFER        BUNDLE -> RECEIPT
+    PROBE -> OFFER -> REGISTER -> RECEIPT        BUNDLE -> RECEIPT
 
 Each packet has the sender's token and echoes the target's. Only a packet with a current echo is stored, or
 makes its sender an upstream. A probe may be a recording, so it only shows whom to try a bundle on.
@@ -24,20 +24,26 @@ from ridgemesh.radio.clock import compute_time_scale
 HANDHELD_HOP_COUNT_MAX = 2
 NEIGHBOR_COUNT_MAX = 64
 FAILURE_COUNT_MAX = 7  # With this many unanswered requests in a row, a neighbor is no route.
+# A token bucket limits all that a handheld sends to others. Emergencies may overdraw it by another burst.
+AIRTIME_SHARE, SIDE_AIRTIME_SHARE, AIRTIME_BURST_S = 0.1, 0.2, 10.0
 
 _TOKEN_INTERVAL_S = 600.0
 _TOKEN_COUNT = 3
+_FRAGMENT_BYTES, _FRAME_OVERHEAD_BYTES = 115, 16
 _POLL_INTERVAL_S = 0.3
 _QUEUE_TIMEOUT_S = 60.0
 _ANSWER_TIMEOUT_RANGE_S = 5.0, 7.0
 _SIDE_TIMEOUT_RANGE_S = 2.8, 3.6  # No gap or silence delays an answer on a side channel.
 _SIDE_FAILURE_WEIGHT = 0.5  # A request there often meets a search step, or the end of a visit.
 _BACKOFF_S, _BACKOFF_MAX_S = 4.0, 32.0  # A shorter one repeats a collision with a hidden relay's retries.
+_ABSENT_BACKOFF_S, _ABSENT_BACKOFF_MAX_S = 30.0, 600.0  # From `FAILURE_COUNT_MAX` on. A probe ends it.
+# A retry toward a handheld that waits for the channel collides there with a relay, which it cannot sense.
+_CONGESTED_DELAY_S, _CONGESTED_TIMEOUT_FACTOR, _DELAY_GAIN = 5.0, 2.5, 0.3
+_CHANNEL_NOTICE_COUNT = 3
 _CROWD_MEMORY_S = 900.0
 _REPLY_COUNT_MAX = 32
 _INVITATION_INTERVAL_S, _INVITATION_TIMEOUT_S = 8.0, 60.0
 _OPENING_DELAY_S, _OPENING_S = 1.0, 1.8  # The delay is random, so that carrier sense separates the senders.
-_OFFER_COUNT = 2  # After this many other offers of a route as good, a handheld keeps its own.
 
 
 @dataclass(slots=True)
@@ -45,6 +51,8 @@ class PeerNeighbor:
     address: int
     token: bytes = b""
     channel: int = 0
+    cell_channel: int | None = None
+    is_congested: bool = False
     hop_count: int = NO_ROUTE
     heard_s: float = -math.inf
     failure_count: float = 0
@@ -71,14 +79,19 @@ class _Reply:
 
 
 class Request(NamedTuple):
-    """It awaits a receipt for `key`, or an offer if that is empty."""
+    """It awaits a receipt for `key`."""
 
     target: int
     key: bytes
 
 
+def _record_cell_channel(neighbor: PeerNeighbor, packet: PeerPacket) -> None:
+    if packet.peer_type is PeerType.OFFER:
+        neighbor.cell_channel = packet.body[0] if packet.body else None
+
+
 class NeighborLinks:
-    """Its owner keeps `hop_count` current, and starts a request only while `is_idle`."""
+    """Its owner keeps `hop_count` current, and starts a request only if `can_send`."""
 
     def __init__(
         self, address: int, radio: NeighborRadio, parameters: RadioParameters, random: Random
@@ -96,22 +109,33 @@ class NeighborLinks:
         self._tokens: list[tuple[bytes, float]] = []  # The newest first, each with its creation time.
         self._replies: list[_Reply] = []
         self._sequence = 0
-        has_side_channel = radio.has_side_channel
-        self._timeout_range_s = _SIDE_TIMEOUT_RANGE_S if has_side_channel else _ANSWER_TIMEOUT_RANGE_S
-        self._failure_weight = _SIDE_FAILURE_WEIGHT if has_side_channel else 1
-        self._sent_s = -math.inf
+        self._queued_s = self._queue_delay_s = 0.0  # The latter is a moving average.
+        self._dependents_channel, self._notice_count = -1, 0  # Where they listen, or -1 without any.
+        self._sent_s = self._budget_ready_s = -math.inf
+        self._airtime_share = min(
+            SIDE_AIRTIME_SHARE if radio.has_side_channel else AIRTIME_SHARE,
+            parameters.duty_cycle_percent / 200,
+        )
+        self._burst_period_s = AIRTIME_BURST_S * self._time_scale / self._airtime_share
+        self._queued_reply: _Reply | None = None
         self._queued_packet: Packet | None = None
         self._is_request_queued = False
         self._poll_s = self._timeout_s = self._queue_timeout_s = math.inf
 
-    @property
-    def is_idle(self) -> bool:
-        return self.request is None and self._queued_packet is None
+    def can_send(self, is_emergency: bool, now_s: float) -> bool:
+        is_idle = self.request is None and self._queued_packet is None
+        return is_idle and now_s >= self._get_allowed_s(is_emergency)
+
+    def _get_allowed_s(self, is_emergency: bool) -> float:
+        return self._budget_ready_s - self._burst_period_s * is_emergency
+
+    def _get_reply_due_s(self, reply: _Reply) -> float:
+        return max(reply.due_s, self._get_allowed_s(reply.is_emergency))
 
     def get_timer(self) -> float:
         if self._queued_packet:
             return self._poll_s
-        return min((self._timeout_s, *(reply.due_s for reply in self._replies)))
+        return min((self._timeout_s, *map(self._get_reply_due_s, self._replies)))
 
     def get_neighbor(self, address: int, now_s: float) -> PeerNeighbor | None:
         neighbor = self._neighbors.get(address)
@@ -145,6 +169,7 @@ class NeighborLinks:
             token == packet.echo and created_s > expiry_s for token, created_s in self._tokens
         )
         is_intermittent = packet.peer_type is not PeerType.PROBE and packet.flags & PeerFlag.IS_INTERMITTENT
+        is_congested = packet.peer_type is not PeerType.PROBE and bool(packet.flags & PeerFlag.IS_CONGESTED)
         # After a packet for another handheld, that one answers first.
         delay_s = self._random.uniform(0, _OPENING_DELAY_S) if is_intermittent else -math.inf
         opening_s = (
@@ -155,9 +180,12 @@ class NeighborLinks:
         )
         if known := self._neighbors.get(sender):
             known.channel, known.opening_s = packet.channel, opening_s
+            known.is_congested = is_congested
             # An audible neighbor that does not answer is busy. Probes for another would add to its load.
             if now_s < known.verified_s + _TOKEN_INTERVAL_S and packet.hop_count == known.hop_count:
                 known.failure_count = min(known.failure_count, FAILURE_COUNT_MAX // 2)
+                known.retry_s = min(known.retry_s, now_s + _BACKOFF_MAX_S)
+            _record_cell_channel(known, packet)
         if not is_current and packet.peer_type is not PeerType.PROBE:
             self._suppress_offers(packet)
             return None
@@ -167,18 +195,20 @@ class NeighborLinks:
         neighbor.token, neighbor.channel, neighbor.heard_s = packet.token, packet.channel, now_s
         neighbor.hop_count = packet.hop_count if is_current else max(neighbor.hop_count, packet.hop_count)
         neighbor.failure_count, neighbor.retry_s, neighbor.opening_s = 0, -math.inf, opening_s
+        neighbor.is_congested = is_congested
+        _record_cell_channel(neighbor, packet)
         neighbor.verified_s = now_s if is_current else neighbor.verified_s
         insert_bounded(self._neighbors, sender, neighbor, NEIGHBOR_COUNT_MAX)
         return neighbor if is_current else None
 
     def schedule_offer(
-        self, prober: int, probe: PeerPacket, delay_s: float, is_optional: bool, now_s: float
+        self, prober: int, probe: PeerPacket, delay_s: float, rival_count_max: float, now_s: float
     ) -> None:
         offer, due_s = (
             PeerPacket(PeerType.OFFER, prober, echo=probe.token),
             now_s + delay_s * self._time_scale,
         )
-        self._add_reply(_Reply(due_s, offer, probe.channel, False, _OFFER_COUNT if is_optional else math.inf))
+        self._add_reply(_Reply(due_s, offer, probe.channel, False, rival_count_max))
 
     def send_reply(
         self, neighbor: PeerNeighbor, peer_type: PeerType, body: bytes, is_emergency: bool, now_s: float
@@ -204,15 +234,25 @@ class NeighborLinks:
         self._add_reply(_Reply(due_s, PeerPacket(PeerType.PROBE, target), channel, False))
 
     def invite_dependents(self, now_s: float) -> float:
-        """Let the registered neighbors of an intermittent handheld send. Return when that is next due."""
-        is_needed = self._radio.is_intermittent and any(
-            other.is_dependent and now_s < other.verified_s + _CROWD_MEMORY_S
-            for other in self._neighbors.values()
-        )
-        if is_needed and self.is_idle and now_s >= self._sent_s + _INVITATION_INTERVAL_S:
-            channel = self._radio.get_listening_channel(now_s)
-            self._transmit_packet(PeerPacket(PeerType.OFFER, 0), channel, False, now_s)
-        return self._sent_s + _INVITATION_INTERVAL_S if is_needed else math.inf
+        """Let the registered neighbors of an intermittent handheld send, or follow it to another channel.
+
+        Return when that is next due.
+        """
+        if not any(
+            o.is_dependent and now_s < o.verified_s + _CROWD_MEMORY_S for o in self._neighbors.values()
+        ):
+            self._dependents_channel = -1
+            return math.inf
+        channel = self._radio.get_listening_channel(now_s)
+        if self._dependents_channel < 0 or self._notice_count >= _CHANNEL_NOTICE_COUNT:
+            self._dependents_channel, self._notice_count = channel, 0
+        has_moved = channel != self._dependents_channel
+        if not (has_moved or self._radio.is_intermittent):
+            return math.inf
+        if self.can_send(False, now_s) and now_s >= self._sent_s + _INVITATION_INTERVAL_S:
+            self._notice_count += has_moved
+            self._transmit_packet(PeerPacket(PeerType.OFFER, 0), self._dependents_channel, False, now_s)
+        return self._sent_s + _INVITATION_INTERVAL_S
 
     def send_probe(self, flags: int, now_s: float) -> None:
         self._transmit_packet(PeerPacket(PeerType.PROBE, 0, flags), None, False, now_s)
@@ -222,13 +262,10 @@ class NeighborLinks:
     ) -> None:
         """After an unanswered request, the neighbor may be listening on another channel."""
         is_visit = self._radio.is_intermittent or neighbor.opening_s > -math.inf
-        is_last = neighbor.failure_count == FAILURE_COUNT_MAX - self._failure_weight
+        is_last = neighbor.failure_count == FAILURE_COUNT_MAX - self._get_failure_weight(neighbor)
         channel = None if is_last and not is_visit else neighbor.channel
         self.request, self._is_request_queued = Request(neighbor.address, key), True
         self._transmit_packet(packet._replace(echo=neighbor.token), channel, is_emergency, now_s)
-
-    def send_unacknowledged_packet(self, neighbor: PeerNeighbor, packet: PeerPacket, now_s: float) -> None:
-        self._transmit_packet(packet._replace(echo=neighbor.token), neighbor.channel, False, now_s)
 
     def finish_request(self) -> None:
         if self._queued_packet and self._is_request_queued:
@@ -241,24 +278,47 @@ class NeighborLinks:
                 self._poll_s = now_s + _POLL_INTERVAL_S
                 return
             self._radio.cancel_packet(self._queued_packet)
-            self._queued_packet, self._sent_s = None, now_s
+            self._queued_packet, self._queued_reply, self._sent_s = None, None, now_s
+            self._queue_delay_s += _DELAY_GAIN * (now_s - self._queued_s - self._queue_delay_s)
             if self._is_request_queued:
                 self._is_request_queued = False
-                self._timeout_s = now_s + self._random.uniform(*self._timeout_range_s) * self._time_scale
+                self._timeout_s = now_s + self._draw_timeout_s()
         if self.request and now_s >= self._timeout_s:
             if neighbor := self._neighbors.get(self.request.target):
-                backoff_s = min(_BACKOFF_S * 2 ** min(neighbor.failure_count, 8), _BACKOFF_MAX_S)
-                backoff_s *= self._failure_weight**2
-                backoff_s *= (
-                    neighbor.opening_s == -math.inf or neighbor.failure_count >= FAILURE_COUNT_MAX / 2
-                )
-                neighbor.failure_count += self._failure_weight
-                neighbor.retry_s = now_s + self._random.uniform(0, backoff_s) * self._time_scale
+                neighbor.retry_s = now_s + self._draw_backoff_s(neighbor) * self._time_scale
+                neighbor.failure_count += self._get_failure_weight(neighbor)
             self.finish_request()
-        if due_replies := [reply for reply in self._replies if reply.due_s <= now_s]:
+        if due_replies := [reply for reply in self._replies if self._get_reply_due_s(reply) <= now_s]:
             reply = min(due_replies, key=lambda reply: (not reply.is_emergency, reply.due_s))
             self._replies.remove(reply)
             self._transmit_packet(reply.packet, reply.channel, reply.is_emergency, now_s)
+            self._queued_reply = reply
+
+    def _uses_side_channel(self, neighbor: PeerNeighbor) -> bool:
+        return self._radio.is_intermittent or neighbor.opening_s > -math.inf or neighbor.channel != 0
+
+    def _get_failure_weight(self, neighbor: PeerNeighbor) -> float:
+        is_present = neighbor.failure_count < FAILURE_COUNT_MAX
+        return _SIDE_FAILURE_WEIGHT if is_present and self._uses_side_channel(neighbor) else 1
+
+    def _draw_timeout_s(self) -> float:
+        neighbor = self._neighbors.get(self.request.target) if self.request else None
+        if neighbor and self._uses_side_channel(neighbor):
+            return self._random.uniform(*_SIDE_TIMEOUT_RANGE_S) * self._time_scale
+        factor = _CONGESTED_TIMEOUT_FACTOR if neighbor and neighbor.is_congested else 1
+        return factor * self._random.uniform(*_ANSWER_TIMEOUT_RANGE_S) * self._time_scale
+
+    def _draw_backoff_s(self, neighbor: PeerNeighbor) -> float:
+        failure_count = min(neighbor.failure_count, 2 * FAILURE_COUNT_MAX)
+        if failure_count >= FAILURE_COUNT_MAX:
+            backoff_s = min(
+                _ABSENT_BACKOFF_S * 2 ** (failure_count - FAILURE_COUNT_MAX), _ABSENT_BACKOFF_MAX_S
+            )
+            return self._random.uniform(backoff_s / 2, backoff_s)
+        if neighbor.opening_s > -math.inf and failure_count < FAILURE_COUNT_MAX / 2:
+            return 0.0  # Its next invitation is the backoff.
+        backoff_s = min(_BACKOFF_S * 2**failure_count, _BACKOFF_MAX_S)
+        return self._random.uniform(0, backoff_s * self._get_failure_weight(neighbor) ** 2)
 
     def _add_reply(self, reply: _Reply) -> None:
         """A neighbor has one request at a time, so an earlier reply to it is obsolete."""
@@ -267,11 +327,14 @@ class NeighborLinks:
         self._replies = [*others, reply][-_REPLY_COUNT_MAX:]
 
     def _suppress_offers(self, packet: PeerPacket) -> None:
-        for reply in self._replies:
+        """In a crowd, most offers are already in the radio's queue when the first is heard."""
+        for reply in filter(None, (*self._replies, self._queued_reply)):
             is_rival = packet.peer_type is PeerType.OFFER and packet.target == reply.packet.target
             if is_rival and packet.hop_count <= self.hop_count:
                 reply.rival_count_max -= 1
         self._replies = [reply for reply in self._replies if reply.rival_count_max > 0]
+        if self._queued_packet and self._queued_reply and self._queued_reply.rival_count_max <= 0:
+            self._radio.cancel_packet(self._queued_packet)
 
     def _transmit_packet(
         self, packet: PeerPacket, channel: int | None, is_emergency: bool, now_s: float
@@ -280,15 +343,34 @@ class NeighborLinks:
         if not self._tokens or now_s > self._tokens[0][1] + _TOKEN_INTERVAL_S:
             self._tokens = [(self._random.randbytes(TOKEN_BYTES), now_s), *self._tokens][:_TOKEN_COUNT]
         self._sequence = (self._sequence + 1) % SEQUENCE_COUNT
+        if packet.peer_type is not PeerType.PROBE:
+            is_congested = self._queue_delay_s > _CONGESTED_DELAY_S * self._time_scale
+            flags = (
+                PeerFlag.IS_INTERMITTENT * self._radio.is_intermittent | PeerFlag.IS_CONGESTED * is_congested
+            )
+            packet = packet._replace(flags=packet.flags | flags)
+        if (
+            packet.peer_type is PeerType.OFFER
+            and (cell_channel := self._radio.get_cell_channel()) is not None
+        ):
+            packet = packet._replace(body=bytes([cell_channel]))
         packet = packet._replace(
             hop_count=self.hop_count,
-            flags=packet.flags | PeerFlag.IS_INTERMITTENT * self._radio.is_intermittent,
             channel=self._radio.get_listening_channel(now_s),
             sequence=0 if packet.peer_type is PeerType.BUNDLE else self._sequence,
             token=self._tokens[0][0],
         )
         self._queued_packet = packet.create_packet(self._address, is_emergency)
         self._radio.send_to_handhelds(self._queued_packet, channel, now_s)
-        self.airtime_s += self._parameters.get_airtime_s(len(self._queued_packet.payload))
-        self._poll_s = now_s + _POLL_INTERVAL_S
+        size_bytes = len(self._queued_packet.payload)
+        frame_count = math.ceil(size_bytes / _FRAGMENT_BYTES)
+        airtime_s = frame_count * self._parameters.get_airtime_s(
+            size_bytes / frame_count + _FRAME_OVERHEAD_BYTES
+        )
+        if channel is None and self._radio.has_side_channel:
+            airtime_s *= self._parameters.frequency_count
+        self.airtime_s += airtime_s
+        self._budget_ready_s = max(self._budget_ready_s, now_s - self._burst_period_s)
+        self._budget_ready_s += airtime_s / self._airtime_share
+        self._queued_s, self._poll_s = now_s, now_s + _POLL_INTERVAL_S
         self._queue_timeout_s = now_s + _QUEUE_TIMEOUT_S * self._time_scale

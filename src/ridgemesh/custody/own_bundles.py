@@ -3,7 +3,7 @@
 import math
 from dataclasses import dataclass, field
 
-from ridgemesh.custody.discovery import Discovery
+from ridgemesh.custody.discovery import PeerDiscovery
 from ridgemesh.custody.ports import EndpointPort, MessageClass, PendingMessage
 from ridgemesh.custody.reach import REACH_LIFETIME_S
 from ridgemesh.custody.store import MEMBER_EMERGENCY_QUOTA, BundleStore, Entry
@@ -45,11 +45,11 @@ class OwnBundles:
         address: int,
         endpoint: EndpointPort,
         store: BundleStore,
-        discovery: Discovery,
-        may_deposit: bool,
+        discovery: PeerDiscovery,
+        has_routine_bundles: bool,
     ) -> None:
-        """Without `may_deposit`, a timeout alone leaves no text with a gateway."""
-        self._may_deposit = may_deposit
+        """Under a low duty cycle, routine bundles would take the airtime of admitted replies (P5)."""
+        self._has_routine_bundles = has_routine_bundles
         self.scan_due_s = -math.inf
         self._address = address
         self._endpoint = endpoint
@@ -105,6 +105,8 @@ class OwnBundles:
 
     def _needs_bundle(self, message: PendingMessage, now_s: float) -> bool:
         discovery = self._discovery
+        if not self._has_routine_bundles and message.message_class is not MessageClass.EMERGENCY:
+            return False
         if discovery.is_connected:
             return self._needs_gateway(message, now_s)
         return message.message_class is MessageClass.EMERGENCY or now_s >= discovery.isolation_start_s
@@ -114,7 +116,8 @@ class OwnBundles:
         is_hinted = now_s < self._hints_s.get(message.destination, -math.inf) + REACH_LIFETIME_S
         is_personal = message.message_class <= MessageClass.ROUTINE and message.is_for_handheld
         is_dependent = self._discovery.find_next_hop(message.destination, now_s) is not None
-        return is_hinted or is_dependent or (is_personal and message.has_timed_out and self._may_deposit)
+        is_overdue = is_personal and message.has_timed_out and self._has_routine_bundles
+        return is_hinted or is_dependent or is_overdue
 
     def _add_bundle(self, message: PendingMessage, now_s: float) -> Entry | None:
         bundle = self._endpoint.create_bundle(message.id_prefix, now_s)

@@ -62,14 +62,21 @@ class NeighborRadio(Protocol):
     def get_listening_channel(self, now_s: float) -> int:
         """Return what another handheld passes to `send_to_handhelds` to reach this one. It is below 16."""
 
-    def follow_channel(self, channel: int | None) -> None:
+    def get_cell_channel(self) -> int | None:
+        """Return the channel of this handheld's cell, on which its dependents look for a route."""
+
+    def follow_channel(self, channel: int | None, cell_channel: int | None) -> None:
         """Listen on the `channel` of an upstream, or with None on the default one."""
 
     def is_connected(self, now_s: float) -> bool:
         """Return whether a relay with an uplink is in range."""
 
     def is_isolated(self, now_s: float) -> bool:
-        """Return whether no relay is in range."""
+        """Return whether each relay that routing knows is overdue. Congestion can cause that too."""
+
+    @property
+    def relay_frame_s(self) -> float:
+        """When the last frame of any relay arrived at a usable level, even if it could not be verified."""
 
     def send_packet(self, packet: Packet, now_s: float) -> bool: ...
 

@@ -147,7 +147,7 @@ class BundleStore:
 
         A duplicate can extend the lifetime and raise the class, which a modified holder may have lowered.
         """
-        entries, key, data = self.list_entries(), bundle.key, bundle.encode()
+        entries, key, data = self.list_entries(), bundle.key, bundle._replace(is_live=False).encode()
         expiry_s = self.get_time_s(now_s) + min(bundle.lifetime_s, LIFETIME_S_MAX)
         if entry := next((entry for entry in entries if entry.key == key), None):
             if expiry_s > entry.expiry_s + _EXTENSION_MIN_S or bundle.is_emergency > entry.is_emergency:

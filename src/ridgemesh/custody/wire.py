@@ -10,6 +10,7 @@ from ridgemesh.core.radio_packet import NEARBY_ADDRESS, Packet, PacketKind
 from ridgemesh.custody.bundle import BUNDLE_KEY_BYTES
 
 TOKEN_BYTES = 3
+REGISTRATION_KEY = bytes(BUNDLE_KEY_BYTES)  # In the receipt of a registration.
 SEQUENCE_COUNT = 16
 REACH_COUNT_MAX = 32  # In one packet, and for one holder.
 NO_ROUTE = 3  # As a hop count. In a `Reach`, the holder has met the member, which is out of range now.
@@ -70,7 +71,7 @@ def parse_custody_payload(data: bytes) -> Receipt | list[Reach]:
 
 class PeerType(IntEnum):
     PROBE = 0
-    OFFER = 1
+    OFFER = 1  # If its sender is in a cell, its body is the frequency of that.
     REGISTER = 2  # Its body lists the members that the sender reaches.
     BUNDLE = 3
     RECEIPT = 4
@@ -78,7 +79,8 @@ class PeerType(IntEnum):
 
 class PeerFlag:
     NEEDS_CARRIERS = 1  # In a probe.
-    IS_URGENT = 2  # In a probe: no handheld may leave the answer to others.
+    IS_CONGESTED = 1  # In any other type: the sender's answers wait long for the channel.
+    IS_URGENT = 2  # In a probe: the prober needs more than the first two offers.
     IS_INTERMITTENT = 2  # In any other type: the sender listens only for a few seconds from now.
     IS_INBOUND = 4  # With a bundle: it travels away from the network, toward its destination.
 

@@ -60,7 +60,7 @@ class NodeContext:
     log_flash: Flash | None = None  # gateway
     control: HostControl | None = None  # relay, gateway; with certificates
     get_utc_s: Callable[[], float] = float  # gateway, whose uplink sets its clock. The default returns 0.
-    custody_flash: Flash | None = None  # handheld, gateway; with `is_custody_enabled`
+    custody_flash: Flash | None = None  # handheld, gateway
     read_presigned_announces: Callable[[int, int], bytes] | None = None  # gateway
     endpoint: EndpointPorts | None = None  # handheld, coordinator, outsider
     is_call_sign_public: bool = False  # handheld, coordinator

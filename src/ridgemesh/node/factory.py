@@ -1,7 +1,5 @@
 """Construction of a node by role. Each process imports only the layers that its role uses."""
 
-from dataclasses import replace
-
 from ridgemesh.crypto.roster import Role
 from ridgemesh.node.base import Node
 from ridgemesh.node.context import NodeContext
@@ -9,9 +7,6 @@ from ridgemesh.node.context import NodeContext
 
 def create_node(context: NodeContext, now_s: float) -> Node:
     """Boot a node. It may call its ports before this function returns."""
-    # Under a duty cycle below 10%, a gateway's bundles take the airtime of replies that it has admitted (P5).
-    if not context.radio_parameters.allows_overtaking:
-        context = replace(context, custody_flash=None)
     match context.role:
         case Role.RELAY:
             from ridgemesh.node.certificates.relay import CertifiedRelayNode

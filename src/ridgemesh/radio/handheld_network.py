@@ -65,10 +65,14 @@ class HandheldNetwork(RadioNetwork):
             else 0
         )
 
-    def follow_channel(self, channel: int | None) -> None:
+    def get_cell_channel(self) -> int | None:
+        return self._access.cell_frequency if isinstance(self._access, VisitingCellAccess) else None
+
+    def follow_channel(self, channel: int | None, cell_channel: int | None) -> None:
         """Listen on the `channel` of an upstream, or with None on the default one."""
         if isinstance(self._access, VisitingCellAccess):
             self._access.side.upstream_frequency = self._find_frequency(channel)
+            self._access.side.upstream_cell_frequency = self._find_frequency(cell_channel)
 
     def _find_frequency(self, channel: int | None) -> int | None:
         return channel if channel in range(self._context.parameters.frequency_count) else None
@@ -92,11 +96,13 @@ class HandheldNetwork(RadioNetwork):
         )
 
     def is_isolated(self, now_s: float) -> bool:
-        """Return whether this handheld has heard no relay lately."""
-        neighbors, access = self._router.neighbors, self._access
-        return all(neighbors.is_overdue(other, now_s) for other in neighbors) and not (
-            isinstance(access, VisitingCellAccess) and now_s < access.compute_isolation_start_s()
-        )
+        """Return whether each relay that routing knows is overdue."""
+        neighbors = self._router.neighbors
+        return all(neighbors.is_overdue(other, now_s) for other in neighbors)
+
+    @property
+    def relay_frame_s(self) -> float:
+        return self._transceiver.relay_frame_s
 
     @property
     def is_registered(self) -> bool:

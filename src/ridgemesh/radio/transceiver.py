@@ -30,6 +30,7 @@ from ridgemesh.radio.wire.routing_items import Beacon, encode_beacon, encode_sol
 _RESERVED_BYTES = 4  # A next hop, and padding.
 _STARVED_ACK_COUNT = 4  # The newest. After minutes, the others' senders have repeated their frames.
 _CONFIRMATION_LIFETIME_S = 20.0  # By then another handheld has usually confirmed a later frame.
+_USABLE_MARGIN_DB = 3.0
 _UPDATE_INTERVAL_MAX_S = 600.0  # Starved packets cannot delay a revocation for ever.
 
 
@@ -77,6 +78,7 @@ class Transceiver:
         self._updates = updates
         self.sent_count = self.received_count = self.rejected_count = self.own_address_count = 0
         self.other_version_count = 0
+        self.relay_frame_s = -math.inf  # Of the last usable frame from a relay, even if it is unverified.
         self._confirmation_id, self._confirmation_expiry_s = b"", -math.inf
         self._update_sent_s = -math.inf
         self._has_sent_beacon = False  # In the last frame.
@@ -247,6 +249,8 @@ class Transceiver:
         if context.role is not Role.HANDHELD and _is_for_peers(frame):
             return None
         role = context.roster.get_role(frame.sender)
+        if frame.advertisement and (margin_db is None or margin_db >= _USABLE_MARGIN_DB):
+            self.relay_frame_s = now_s
         if role is None or not (solicitation or (role is Role.HANDHELD) == (frame.advertisement is None)):
             freshness = Freshness.INVALID
         elif beacon or solicitation:

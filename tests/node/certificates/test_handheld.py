@@ -5,7 +5,7 @@ from support.canyon import submit_message, wait_for_delivery
 from support.certificates import CertifiedDistrict
 from support.simulation import create_chain
 
-pytestmark = [pytest.mark.slow, pytest.mark.usefixtures("enable_custody")]
+pytestmark = pytest.mark.slow
 
 DISTANT, FORWARDER, HIDDEN = "handheld9", "handheld0", "handheld1"
 LINKS = [[*link[:3], 0] for link in create_chain(DISTANT, "gateway0", "relay0", FORWARDER, HIDDEN)]
@@ -57,7 +57,8 @@ def test_forwarder_passes_on_no_forged_certificate():
     assert district.nodes["coordinator0"].list_inbox_contents() == []
 
 
-def test_duty_cycle_disables_custody_as_for_a_founder():
-    district = CertifiedDistrict([HIDDEN], LINKS, radio={"duty_cycle_percent": 1})
+def test_sos_is_forwarded_under_a_low_duty_cycle():
+    district = start_district(HIDDEN, True, radio={"duty_cycle_percent": 1})
 
-    assert not district.start_member(HIDDEN).node.custody
+    wait_for_delivery(district.simulation, district.nodes[HIDDEN], send_sos(district), 1800)
+    district.simulation.assert_promises_kept()

@@ -105,13 +105,15 @@ class DeliveryRouter:
             return Verdict.RADIO_UNAVAILABLE
         return Verdict.ADMITTED
 
-    def send_custody_packet(self, packet: Packet, now_s: float) -> None:
-        """A long radio queue drops `packet`, as it defers a coordinator's. Custody repeats it."""
+    def send_custody_packet(self, packet: Packet, now_s: float, is_reply: bool = False) -> bool:
+        """A long radio queue refuses `packet` as it does a coordinator's, and a reply as it does a peer's."""
         entry = self._attachments.get_entry(packet.destination)
         if not (entry and entry.is_attached):
             self.dispatcher.send_packet(packet, now_s)
-        elif not self._backlog.must_defer(packet, True):
-            self._transmit_packet(packet, entry, now_s)
+            return True
+        return not self._backlog.must_defer(packet, not is_reply) and self._transmit_packet(
+            packet, entry, now_s
+        )
 
     def announce_custody_packet(self, packet: Packet, roles: Collection[Role], now_s: float) -> None:
         channel = self._channel

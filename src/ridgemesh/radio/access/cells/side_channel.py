@@ -10,6 +10,9 @@ import math
 from ridgemesh.radio.access.cells.selection import CellTable
 from ridgemesh.radio.context import RadioContext
 
+# For this long after a relay's frame, a handheld without a cell only searches, which it can do twice.
+SEARCH_PRIORITY_S = 240.0
+
 _ANSWER_WAIT_S, _PROBE_WAIT_S = 3.5, 7.0  # A visit lasts this long after its last frame.
 _CELL_VISIT_MAX_S, _CELL_STAY_MIN_S, _WINDOW_TIMEOUT_S = 16.0, 4.0, 12.0
 _WINDOW_REST_MIN_S = 2.5  # A visit starts in a window with this much left, so that it misses few cell frames.
@@ -24,6 +27,7 @@ class SideChannel:
     def __init__(self, context: RadioContext, table: CellTable) -> None:
         self.target_frequency: int | None = None  # Of the queued packet. None stands for all.
         self.upstream_frequency: int | None = None
+        self.upstream_cell_frequency: int | None = None
         self.queued_s = self.start_s = self.end_s = self.ended_s = -math.inf
         self.is_visiting = False
         self.return_frequency = 0
@@ -59,9 +63,11 @@ class SideChannel:
         return start_s if start_s + _WINDOW_REST_MIN_S <= window_end_s else allowed_s + _WINDOW_TIMEOUT_S
 
     def get_start_s(self, has_packet: bool) -> float:
-        """Return when the next visit of a handheld without a cell may start."""
-        if has_packet:
+        """Return when the next visit of a handheld without a cell may start. No traffic stops its search."""
+        if has_packet and self.ended_s < self.start_s + _VISIT_MAX_S:
             return -math.inf
+        if has_packet:
+            return self.ended_s + _SEARCH_STEP_S
         return math.inf if self.upstream_frequency is None else self.ended_s + _SEARCH_STEP_S
 
     def start_visit(self, return_frequency: int, is_in_cell: bool, now_s: float) -> None:

@@ -5,7 +5,7 @@ import math
 from ridgemesh.core.radio_packet import NEARBY_ADDRESS
 from ridgemesh.radio.access.cells.congestion import CellCongestionControl
 from ridgemesh.radio.access.cells.handheld import HandheldCellAccess
-from ridgemesh.radio.access.cells.side_channel import SideChannel
+from ridgemesh.radio.access.cells.side_channel import SEARCH_PRIORITY_S, SideChannel
 from ridgemesh.radio.access.cells.sweep import BroadcastSweep
 from ridgemesh.radio.access.cells.switch import AccessMode
 from ridgemesh.radio.access.interface import RadioParts
@@ -14,7 +14,6 @@ from ridgemesh.radio.wire.frame import Frame
 
 # Handhelds that wait for the same frame to end would collide. The one with the cell has the least time.
 _CELL_PERSISTENCE, _PERSISTENCE = 255, 39
-_USABLE_MARGIN_DB, _SEARCH_PRIORITY_S = 3.0, 240.0  # The latter allows for two searches.
 
 
 class VisitingCellAccess(HandheldCellAccess):
@@ -23,11 +22,16 @@ class VisitingCellAccess(HandheldCellAccess):
         self.side = SideChannel(parts.context, self._table)
         self._peer_sweep = BroadcastSweep(parts, self._modem, is_for_custody=True)
         self._cell_frame_s = -math.inf
+        self._search_step_count = 0
         self._is_delegating = False  # The base class repeats its steps until `get_timer` is in the future.
 
     @property
     def is_in_cell(self) -> bool:
         return self._mode is AccessMode.CELL
+
+    @property
+    def cell_frequency(self) -> int | None:
+        return self._client.cell.frequency if self._client and self.is_in_cell else None
 
     def receive_bytes(self, data: bytes, margin_db: float | None, now_s: float) -> Frame | None:
         frame = super().receive_bytes(data, margin_db, now_s)
@@ -44,7 +48,8 @@ class VisitingCellAccess(HandheldCellAccess):
 
     @property
     def _must_return(self) -> bool:
-        return self._shares_frequency or self._sweep.get_due_s() < math.inf  # The latter is an SOS.
+        has_found_relay = self._mode is AccessMode.SOLICITATION
+        return self._shares_frequency or has_found_relay or self._sweep.get_due_s() < math.inf  # An SOS.
 
     def _get_side_due_s(self) -> float:
         side, packet_due_s = self.side, self._peer_sweep.get_due_s()
@@ -67,16 +72,8 @@ class VisitingCellAccess(HandheldCellAccess):
                 else side.get_start_s(packet_due_s < math.inf)
             )
             if due_s < math.inf and self._parts.link.emergency_due_s == math.inf:
-                due_s = max(due_s, self.compute_isolation_start_s())
+                due_s = max(due_s, self._parts.transceiver.relay_frame_s + SEARCH_PRIORITY_S)
         return due_s if due_s == math.inf else max(due_s, self._modem.free_s, self._contention_end_s)
-
-    def compute_isolation_start_s(self) -> float:
-        """A handheld that has lately heard a usable cell is not in a dead zone, and must search for that.
-
-        Its probes and bundles would collide with the busy cell that it has lost, so that others lose it too.
-        """
-        cells = (c for c in self._table.cells.values() if c.has_uplink and c.margin_db >= _USABLE_MARGIN_DB)
-        return max((cell.heard_s for cell in cells), default=-math.inf) + _SEARCH_PRIORITY_S
 
     def _is_sending(self) -> bool:
         entries = self._parts.link.queue.list_entries()
@@ -117,8 +114,24 @@ class VisitingCellAccess(HandheldCellAccess):
         side = self.side
         side.end_visit(now_s)
         self._timeout_s += now_s - side.start_s
-        frequency = self._client.cell.frequency if self._client and self.is_in_cell else side.return_frequency
-        self._modem.change_frequency(0 if self._mode is AccessMode.CONTENTION else frequency, now_s)
+        if self._mode is AccessMode.SOLICITATION:  # The side frequency has a cell.
+            return
+        if self.is_in_cell or self._shares_frequency or side.upstream_cell_frequency is None:
+            self._search_due_s += (now_s - side.start_s) * (self._mode is AccessMode.SEARCH)
+            frequency = side.return_frequency if self.cell_frequency is None else self.cell_frequency
+            self._modem.change_frequency(0 if self._mode is AccessMode.CONTENTION else frequency, now_s)
+        else:
+            self._take_search_step(side.upstream_cell_frequency, now_s)
+
+    def _take_search_step(self, upstream_cell_frequency: int, now_s: float) -> None:
+        """A neighbor's cell is the likeliest to be in range, so every second step listens to that."""
+        self._search_step_count += 1
+        if self._search_step_count % 2:
+            self._search_frequencies = bytes([upstream_cell_frequency]) + self._search_frequencies
+        if self._search_frequencies:
+            self._continue_search(now_s)
+        else:
+            self._start_search(now_s)
 
     def _attach(self, relay: int, now_s: float) -> None:
         self.side.end_visit(now_s)
