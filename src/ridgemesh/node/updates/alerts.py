@@ -46,31 +46,33 @@ class AlertEntryKind(IntEnum):
 class _Policy(NamedTuple):
     lifetime_s: int
     radio_send_count: int
-    alert_text: str = ""
+    is_alert: bool = False
 
 
 _POLICIES: dict[int, _Policy] = {
-    AlertEntryKind.FORKED_ROSTER: _Policy(
-        3600,
-        4,
-        "{call_sign} found two conflicting rosters in the district, so a revoked device may still be "
-        "accepted. Run `ridgemesh district merge` at the authority, and publish the result.",
-    ),
-    AlertEntryKind.DUPLICATE_DEVICE: _Policy(
-        6 * 3600,
-        4,
-        "Two devices have run as {call_sign} at once, so a delivered message may have reached the wrong "
-        "one. Revoke {call_sign}, and add each device as a member of its own.",
-    ),
-    AlertEntryKind.GUEST_EMERGENCY: _Policy(
-        3600,
-        0,
-        "SOS: the expired guest {call_sign} has an emergency in range of {router}, but lacks the key to "
-        "send it. Renew that guest now with `ridgemesh guest issue`, and its SOS follows.",
-    ),
+    AlertEntryKind.FORKED_ROSTER: _Policy(3600, 4, is_alert=True),
+    AlertEntryKind.DUPLICATE_DEVICE: _Policy(6 * 3600, 4, is_alert=True),
+    AlertEntryKind.GUEST_EMERGENCY: _Policy(3600, 0, is_alert=True),
     AlertEntryKind.INSTANCE: _Policy(600, 4),
     AlertEntryKind.RESTART: _Policy(600, 2),
 }
+
+
+def _format_alert_text(kind: int, call_sign: str, router: str) -> str:
+    if kind == AlertEntryKind.FORKED_ROSTER:
+        return (
+            f"{call_sign} found two conflicting rosters in the district, so a revoked device may still be "
+            "accepted. Run `ridgemesh district merge` at the authority, and publish the result."
+        )
+    if kind == AlertEntryKind.DUPLICATE_DEVICE:
+        return (
+            f"Two devices have run as {call_sign} at once, so a delivered message may have reached the wrong "
+            f"one. Revoke {call_sign}, and add each device as a member of its own."
+        )
+    return (
+        f"SOS: the expired guest {call_sign} has an emergency in range of {router}, but lacks the key to "
+        "send it. Renew that guest now with `ridgemesh guest issue`, and its SOS follows."
+    )
 
 
 class AlertEntry(NamedTuple):
@@ -162,7 +164,7 @@ class AlertTable:
             entry = AlertEntry(
                 kind, subject, value, now_s - age_s - delay_max_s, is_backbone_due=is_from_radio
             )
-            if _POLICIES[kind].alert_text or not self._is_handheld:
+            if _POLICIES[kind].is_alert or not self._is_handheld:
                 self._add_entry(entry, now_s, is_sent_by_radio=not self._is_handheld)
             elif subject == self._membership.short_address:
                 self._check_own_instance(entry, now_s)
@@ -194,7 +196,7 @@ class AlertTable:
                 roster.read_record(entry.subject).call_sign if roster.has_record(entry.subject) else None
             )
             router = roster.get_call_sign(entry.value) or "a relay"
-            text = _POLICIES[entry.kind].alert_text.format(call_sign=call_sign or "A device", router=router)
+            text = _format_alert_text(entry.kind, call_sign or "A device", router)
             alerts.append(Alert(kind=AlertEntryKind(entry.kind).name.lower(), call_sign=call_sign, text=text))
         return alerts
 
@@ -236,14 +238,12 @@ class AlertTable:
             return
         send_count = _POLICIES[entry.kind].radio_send_count if is_sent_by_radio else 0
         entries[entry.key] = entry._replace(radio_send_count=send_count)
-        ranked = sorted(
-            entries.values(), key=lambda other: (not _POLICIES[other.kind].alert_text, other.kind)
-        )
+        ranked = sorted(entries.values(), key=lambda other: (not _POLICIES[other.kind].is_alert, other.kind))
         self._store_entries(ranked[:ENTRY_COUNT_MAX])
         self._handle_change(now_s)
 
     def _read_alerts(self) -> list[AlertEntry]:
-        return [entry for entry in self._read_entries() if _POLICIES[entry.kind].alert_text]
+        return [entry for entry in self._read_entries() if _POLICIES[entry.kind].is_alert]
 
     def _read_entries(self) -> list[AlertEntry]:
         data = self._buffer[: self._entry_count * _STORED_ENTRY.size]

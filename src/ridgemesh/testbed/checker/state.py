@@ -7,10 +7,10 @@ from ridgemesh.testbed.checker.context import CheckContext
 
 KEY_BYTES_MAX = 2048  # Keys, own addresses and constants are no routing state.
 # The interpreter's records of a node's parts: object headers, attribute tables and bound methods.
-# They peak at about 31,000 and 53,000 bytes. A dict of 100 routes exceeds each limit.
+# They peak at about 32,000 and 55,000 bytes. A dict of 100 routes exceeds each limit.
 OBJECT_BYTES_MAX = {Role.RELAY: 36_864, Role.GATEWAY: 63_488}
-# A table that fits in the margin of those bytes shows in the count of items. Those peak at 220 and 650.
-ITEM_COUNT_MAX = {Role.RELAY: 280, Role.GATEWAY: 690}
+# A table that fits in the margin of those bytes shows in the count of items. Those peak at 200 and 635.
+ITEM_COUNT_MAX = {Role.RELAY: 250, Role.GATEWAY: 675}
 # Python boxes the counters, timers and other scalars that a node keeps beside its arena.
 HEAP_GROWTH_BYTES_MAX = 8192
 
