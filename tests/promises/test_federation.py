@@ -117,3 +117,12 @@ def test_failure_of_one_hub_loses_nothing_and_delays_no_proof_by_over_60_s(seed,
     delay_s = max(time_s - expected_times_s[key] for key, time_s in times_s.items())
     print(f"{seed=} {fault=} {hub_index=} {delay_s=:.0f}")
     assert delay_s <= DELAY_MAX_S
+
+
+def test_nodes_leave_a_silent_hub_within_seconds():
+    simulation, backbone = create_federated_simulation(handheld_count=1)
+    simulation.advance_time(120)
+    backbone.start_fault("partition", 0)
+    nodes = simulation.gateways[0], simulation.coordinators[0]
+    simulation.wait_until(lambda: all(get_hub_index(node) == 1 for node in nodes), 8)
+    assert_two_way_contact(simulation, simulation.handhelds[0], simulation.coordinators[0])

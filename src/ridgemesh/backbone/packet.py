@@ -49,6 +49,7 @@ class Context(IntEnum):
     CHANNEL = 0x0E
     MINORITY_WARNING = 0xE0  # Not part of Reticulum. Only our hub sends it, and only to our nodes.
     LOSS_WARNING = 0xE1  # Likewise. The body is the address of a proof or a link that may have been lost.
+    FEDERATION_KEEPALIVE = 0xE2  # Likewise.
     KEEPALIVE = 0xFA
     LINK_IDENTIFY = 0xFB
     LINK_CLOSE = 0xFC

@@ -47,6 +47,8 @@ BACKOFF_MAX_S = 8.0
 PROBE_TIMEOUT_S = 3.0
 PROBE_IDLE_S = 8.0
 SILENCE_TIMEOUT_S = 18.0
+# A federated hub sends a keepalive at this interval. After the timeout, a session tests the other hubs.
+KEEPALIVE_INTERVAL_S, KEEPALIVE_TIMEOUT_S = 2.0, 3.5
 # A timer that is this late shows a paused process, which then gets as long to read its socket.
 PAUSE_MIN_S = 1.0
 PATH_CHECK_INTERVAL_S = 60.0
@@ -64,6 +66,7 @@ MINORITY_PENALTY_S = 300.0
 
 _ECHO_PROBE_COUNT_MIN = 3
 _ECHO_NONCE_BYTES = 16
+_HUB_TEST_TIME_S = 1.0  # In addition to two round trips.
 
 
 class UplinkState(StrEnum):
@@ -134,6 +137,7 @@ class UplinkSession:
         self._deadline_s = math.inf  # End of the backoff, connect or registration timeout, or next hub check.
         self._received_at_s = self._probed_at_s = self._announced_at_s = now_s
         self._next_announce_s = now_s
+        self._hubs_tested_at_s = math.inf  # Infinite unless this connection has had a keepalive.
         self._read_until_s = -math.inf  # After a pause, no timer closes the connection before this time.
         if uplink.hub_count:
             self._open_connection(now_s)
@@ -154,7 +158,7 @@ class UplinkSession:
     def handle_connected(self, now_s: float) -> None:
         self.connection_count += 1
         self._echo_hub_id = self._echo_request = None
-        self._received_at_s = now_s
+        self._received_at_s, self._hubs_tested_at_s = now_s, math.inf
         self._write_packet(create_tunnel_synthesis(self._identity, self._random))
         self._start_registration(now_s)
         self._send_probe(now_s)
@@ -177,6 +181,9 @@ class UplinkSession:
         if packet.context == Context.LOSS_WARNING and packet.transport_id is None:
             if len(packet.body) == ADDRESS_BYTES:
                 self._handle_loss(packet.body, now_s)
+            return
+        if packet.context == Context.FEDERATION_KEEPALIVE and packet.transport_id is None:
+            self._hubs_tested_at_s = -math.inf
             return
         if packet.context == Context.MINORITY_WARNING and packet.transport_id is None:
             self._penalty_ends_s[self.hub_index] = now_s + MINORITY_PENALTY_S
@@ -259,7 +266,7 @@ class UplinkSession:
         if not self.is_connected:
             return self._deadline_s
         timer_s = min(self._deadline_s, self._received_at_s + SILENCE_TIMEOUT_S, self._get_probe_time_s())
-        return max(timer_s, self._read_until_s)
+        return max(min(timer_s, self._get_hub_test_time_s()), self._read_until_s)
 
     def handle_timer(self, now_s: float) -> None:
         if now_s < self.get_timer():
@@ -274,6 +281,8 @@ class UplinkSession:
             self._uplink.close_connection()
             # A frozen hub still accepts connections, so a silent one is not the first to be tried.
             self._schedule_connection(0 if self.is_ready and self.hub_index else self.hub_index + 1, now_s)
+        elif now_s >= self._get_hub_test_time_s():
+            self._leave_silent_hub(now_s)
         else:
             if self.is_ready and self._probe_count >= PROBE_COUNT_MAX:
                 self._start_registration(now_s)  # The hub is sending, but has lost the path to this node.
@@ -306,6 +315,18 @@ class UplinkSession:
         if reachable_indexes:
             self._failback_interval_s = min(2 * self._failback_interval_s, FAILBACK_MAX_S)
             self.hub_index = self._failback_hub_index = reachable_indexes[0]
+            self._open_connection(now_s)
+
+    def _get_hub_test_time_s(self) -> float:
+        result_due_s = self._hubs_tested_at_s + _HUB_TEST_TIME_S + 2 * self.round_trip_s
+        return max(self._received_at_s + KEEPALIVE_TIMEOUT_S, result_due_s)
+
+    def _leave_silent_hub(self, now_s: float) -> None:
+        """Move only to a hub that has answered during the silence, which may be an outage of the uplink."""
+        is_result_current, self._hubs_tested_at_s = self._hubs_tested_at_s > self._received_at_s, now_s
+        other_indexes = (index for index in range(self._uplink.hub_count) if index != self.hub_index)
+        if (reachable_indexes := list(filter(self._uplink.poll_hub, other_indexes))) and is_result_current:
+            self.hub_index = reachable_indexes[0]
             self._open_connection(now_s)
 
     def _has_penalty(self, hub_index: int, now_s: float) -> bool:

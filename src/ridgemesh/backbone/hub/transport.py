@@ -37,6 +37,7 @@ from ridgemesh.backbone.packet import (
     parse_session_address,
     parse_tunnel_synthesis,
 )
+from ridgemesh.backbone.session import KEEPALIVE_INTERVAL_S
 from ridgemesh.core.bounded import insert_bounded
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.core.sizes import ADDRESS_BYTES, SIGNATURE_BYTES
@@ -131,6 +132,7 @@ class Hub:
         self._table = PathTable()
         self.federation = Federation(peer_count, self._table, self._connections, random, send_bytes)
         self._is_federated = peer_count > 0
+        self._keepalive_at_s = -math.inf
         self._upstream = Upstream(random)
         self._losses = LossMonitor()
         self._schedule = AnnounceSchedule()
@@ -186,6 +188,10 @@ class Hub:
         for connection_id, reply_address in self._losses.pop_lost_packets(self._find_route, now_s):
             self._send_warning(connection_id, Context.LOSS_WARNING, reply_address)
         self._send_due_announces(now_s)
+        if now_s >= self._keepalive_at_s and self.federation.count_peers():
+            self._keepalive_at_s = now_s + KEEPALIVE_INTERVAL_S - TICK_INTERVAL_S / 2
+            for connection_id in self._connections:
+                self._send_warning(connection_id, Context.FEDERATION_KEEPALIVE, b"\0")
         if now_s >= self._sweep_at_s:
             self._sweep_at_s = now_s + SWEEP_INTERVAL_S - TICK_INTERVAL_S / 2
             self._sweep_tables(now_s)
