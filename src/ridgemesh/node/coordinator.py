@@ -39,7 +39,7 @@ from ridgemesh.radio.wire.routing_items import MESH_TIME_MAX_S
 _ATTACHMENT_QUERY_INTERVAL_S = 300.0
 _PEER_SILENCE_S = 1.5 * HEARTBEAT_INTERVAL_S
 _MESH_TIME_DELAY_MAX_S = 15.0
-_MESH_QUERY_COUNT_MAX = 16
+_FIRST_MESH_QUERY_COUNT, _PERIODIC_MESH_QUERY_COUNT = 16, 4  # Of gateways. Most share one timebase.
 _OUTAGE_DETECTION_S = 90.0  # A session stays ready for up to this long after the hub has lost its path.
 
 
@@ -133,7 +133,7 @@ class CoordinatorNode(BackboneEndpointNode):
         self._session.handle_timer(now_s)
         self._pacer.handle_timer(now_s)
         if now_s >= self._mesh_query_due_s:
-            self._query_mesh_time(now_s)
+            self._query_mesh_time(now_s, _PERIODIC_MESH_QUERY_COUNT)
         self.replica.handle_timer(now_s)
         self._transport.handle_timer(now_s)
         self.planner.handle_timer(now_s)
@@ -220,14 +220,14 @@ class CoordinatorNode(BackboneEndpointNode):
     def _get_outcome_delay_s(self, author: bytes, now_s: float) -> float:
         return self.replica.get_outcome_delay_s(author, now_s)
 
-    def _query_mesh_time(self, now_s: float) -> None:
+    def _query_mesh_time(self, now_s: float, gateway_count: int = _FIRST_MESH_QUERY_COUNT) -> None:
         self._mesh_query_due_s = math.inf
         if self._session.is_ready and self.messenger.context.host:
             self._mesh_query_due_s = now_s + MESH_READING_INTERVAL_S
             query = MESH_TIME_QUERY.pack(now_s)
             gateways = self._list_gateways()
-            if len(gateways) > _MESH_QUERY_COUNT_MAX:  # Most share one timebase.
-                gateways = self._context.random.sample(gateways, _MESH_QUERY_COUNT_MAX)
+            if len(gateways) > gateway_count:
+                gateways = self._context.random.sample(gateways, gateway_count)
             self._channel.send_to_members(gateways, MessageType.MESH_TIME, query, now_s)
 
     def _receive_mesh_time(self, content: bytes, now_s: float) -> None:

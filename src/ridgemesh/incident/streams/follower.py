@@ -32,6 +32,7 @@ _JOIN_INVENTORY_COUNT = 3  # Peers that were online have synchronized among them
 _TIMEOUT_COUNT_MAX = 3
 # Pushes wait this long after a merge, for each peer beyond the second, to share a commit and a pairing check.
 _MERGE_INTERVAL_PER_PEER_S, _MERGE_INTERVAL_S_MAX = 0.05, 0.8
+_ENTRY_DELAY_S_MAX = 1.7  # At its author and here together, so that a current log lacks only the last 2 s.
 _UNMERGED_ENTRY_COUNT_MAX = 128
 _IDLE_TIME_S = (
     2 * ROUTINE_DELAY_S
@@ -105,6 +106,7 @@ class Follower:
         self._unmerged += [StreamEntry(stream_id, *item) for item in bodies if item[0] > 0]
         self._pushed_runs[peer] = Run(stream_id, 1, push.end_sequence)
         self._first_pushed_at_s = min(self._first_pushed_at_s, now_s)
+        self._merge_allowed_s = min(self._merge_allowed_s, now_s + _ENTRY_DELAY_S_MAX - push.age_ds / 10)
         is_full = len(self._unmerged) >= _UNMERGED_ENTRY_COUNT_MAX
         if push.request_id or is_full or now_s >= self._merge_allowed_s:
             self._merge_pushes(now_s)

@@ -30,6 +30,7 @@ class Push(LogMessage, tag=17):
     incarnation: Incarnation
     end_sequence: Sequence
     bodies: list[bytes]
+    age_ds: Count = 0  # How long the first has waited, in tenths of a second.
 
 
 class InventoryRequest(LogMessage, tag=18):

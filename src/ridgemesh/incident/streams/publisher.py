@@ -64,7 +64,7 @@ class Publisher:
         self._random = random
         self._pushed_end = 1
         self._pushed_at_s = -math.inf
-        self._push_due_s = self._heartbeat_due_s = math.inf
+        self._push_due_s = self._heartbeat_due_s = self._waiting_since_s = math.inf
         self._is_urgent = self._requests_acknowledgement = False
 
     @property
@@ -114,6 +114,7 @@ class Publisher:
         interval_s = _PUSH_INTERVAL_S + _PUSH_INTERVAL_PER_PEER_S * len(self.peers)
         due_s = max(now_s + (0 if is_urgent else ROUTINE_DELAY_S), self._pushed_at_s + interval_s)
         self._push_due_s = min(self._push_due_s, due_s)
+        self._waiting_since_s = min(self._waiting_since_s, now_s)
         self._is_urgent |= is_urgent
         self._requests_acknowledgement |= requests_acknowledgement
 
@@ -176,7 +177,8 @@ class Publisher:
         request_id = create_request_id(now_s) * self._requests_acknowledgement
         is_urgent, self._is_urgent, self._requests_acknowledgement = self._is_urgent, False, False
         self._push_due_s = now_s + _TAIL_PROBE_DELAY_S if is_urgent else math.inf
-        self._pushed_end, self._pushed_at_s = streams.own_end, now_s
+        age_ds = round(10 * max(now_s - self._waiting_since_s, 0))
+        self._pushed_end, self._pushed_at_s, self._waiting_since_s = streams.own_end, now_s, math.inf
         peers = self.list_online_peers(now_s)
         if run.first_sequence == run.end_sequence and not request_id:
             del peers[_TAIL_PROBE_PEER_COUNT_MAX:]
@@ -184,7 +186,7 @@ class Publisher:
         bodies = streams.read_bodies(run) if is_short and peers else []
         if sum(map(len, bodies)) > PUSH_CREDIT_BYTES:
             bodies = []
-        push = Push(request_id, streams.own_id[ADDRESS_BYTES:], run.end_sequence, bodies)
+        push = Push(request_id, streams.own_id[ADDRESS_BYTES:], run.end_sequence, bodies, age_ds)
         for address in peers:
             peer = self.peers[address]
             peer.has_missed_push = peer.credit_bytes <= 0
