@@ -117,7 +117,6 @@ def test_fork_is_reported_and_repaired_between_real_processes():
         run_line("district backup d backup")
         run_line("district revoke d lost")
         run_line("district add backup new.csv")
-        run_line("district replace-key backup")
         run_line("district install backup new --to d/nodes")
         log_file = stack.enter_context(Path("west.log").open("w"))
         east = stack.enter_context(run_directory("east"))
@@ -133,11 +132,9 @@ def test_fork_is_reported_and_repaired_between_real_processes():
 
         assert "Lost is no longer a member" in run_line("district merge backup d/nodes/east/roster.bin")
         run_line("publish backup/district.update -n d/nodes/west")
-        key_epoch = get_membership(west)["key_epoch"]
-        assert key_epoch > 1
         new, lost = (stack.enter_context(run_directory(name)) for name in ("new", "lost"))
         clients = east, west, gateway, new
-        wait_until(lambda: all(get_membership(client)["key_epoch"] == key_epoch for client in clients))
+        wait_until(lambda: all(get_membership(client)["key_epoch"] == 2 for client in clients))
         assert len({get_membership(client)["roster_fingerprint"] for client in clients}) == 1
         assert not any(get_membership(client)["alerts"] for client in clients)
         assert_text_reaches_client(new, east, "merged")

@@ -6,7 +6,7 @@ frames, and needs none. docs/reference/security.md lists the invariants.
 
 from collections import OrderedDict
 from collections.abc import Callable, Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from copy import copy
 from mmap import mmap
 
@@ -31,7 +31,7 @@ from ridgemesh.crypto.certificate_store import CertificateStore
 from ridgemesh.crypto.command_key import ACCEPTED_GENERATION_COUNT, CommandKeyRecord
 from ridgemesh.crypto.register import Register
 from ridgemesh.crypto.roster import MEMBER_COUNT_MAX, SIGNER_COUNT_MAX, Member, ProofKey, Role, Roster
-from ridgemesh.crypto.statement import CommandGrant, CommandKey, StatementHead
+from ridgemesh.crypto.statement import CommandGrant, CommandKey, StatementHead, join_certificates
 from ridgemesh.crypto.statement_store import StatementStore
 
 # A sender needs the statement to get the district key, so only messages in transit have an older key.
@@ -396,8 +396,13 @@ class CertifiedRoster(Roster):
         )
 
     def _follow_statement(self) -> None:
-        self.number = self.statements.number
+        previous_number, self.number = self.number, self.statements.number
         self.key_epoch = max(self.founding.key_epoch, self.statements.key_epoch)
+        if self.number != previous_number:
+            for address, data in join_certificates(self.statements.generate_entries()).items():
+                with suppress(CertificateError):
+                    if not self.has_record(address):
+                        self.store_certificate(data)
 
     def _is_revoked_founder(self, short_address: int) -> bool:
         is_listed = self.statements.get_revocation_epoch(short_address) > 0

@@ -1,4 +1,5 @@
-"""The authority's cumulative statement: the key epoch, every revocation, and the key of `command`.
+"""The authority's cumulative statement: the key epoch, every revocation, the key of `command`, and
+the certificates of coordinators, which every handheld needs for their broadcasts.
 
 Its entries form an append-only list. The signed head has the newest ones, and the hash of the page with the
 next older ones, and so on. Pages never change, so a node fetches only those that it lacks, newest first, and
@@ -6,7 +7,7 @@ verifies each on arrival.
 """
 
 import struct
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from hashlib import sha256
 from typing import NamedTuple
 
@@ -28,6 +29,7 @@ _PAGE_DOMAIN = b"ridgemesh statement page 1"
 _HEADER = struct.Struct(f">BHHHIH{PAGE_HASH_BYTES}s")
 _HEAD_ENTRY_BYTES_MAX = 28  # Seven revocations, with which the head fits one frame of the default MTU.
 HEAD_BYTES_MAX = _HEADER.size + _HEAD_ENTRY_BYTES_MAX + SIGNATURE_BYTES
+_PART_BYTES = PAGE_BYTES_MAX - PAGE_HASH_BYTES - 3
 _TYPE_SHIFT = 13  # The type of an entry shares two bytes with its first field.
 
 
@@ -50,9 +52,22 @@ class CommandGrant(NamedTuple):
     masked_seed: bytes
 
 
-Entry = Revocation | CommandKey | CommandGrant
-_ENTRY_TYPES: tuple[type[Entry], ...] = Revocation, CommandKey, CommandGrant
-_ENTRY_LAYOUTS = struct.Struct(">HH"), struct.Struct(f">HI{KEY_BYTES}s"), struct.Struct(">HH16s")
+class CertificatePart(NamedTuple):
+    """The parts of one certificate have its size, its bytes, and zeros."""
+
+    short_address: int
+    part_index: int
+    data: bytes
+
+
+Entry = Revocation | CommandKey | CommandGrant | CertificatePart
+_ENTRY_TYPES: tuple[type[Entry], ...] = Revocation, CommandKey, CommandGrant, CertificatePart
+_ENTRY_LAYOUTS = (
+    struct.Struct(">HH"),
+    struct.Struct(f">HI{KEY_BYTES}s"),
+    struct.Struct(">HH16s"),
+    struct.Struct(f">HB{_PART_BYTES}s"),
+)
 
 
 class Page(NamedTuple):
@@ -95,6 +110,25 @@ def parse_entries(data: bytes) -> tuple[Entry, ...]:
         entries.append(entry)
         offset += _ENTRY_LAYOUTS[index].size
     return tuple(entries)
+
+
+def split_certificate(short_address: int, data: bytes) -> list[Entry]:
+    data = len(data).to_bytes(2) + data
+    parts = (data[offset : offset + _PART_BYTES] for offset in range(0, len(data), _PART_BYTES))
+    return [
+        CertificatePart(short_address, index, part.ljust(_PART_BYTES, b"\0"))
+        for index, part in enumerate(parts)
+    ]
+
+
+def join_certificates(entries: Iterable[Entry]) -> dict[int, bytes]:
+    """Return the unverified certificates in `entries`, by short address."""
+    joined: dict[int, bytes] = {}
+    for entry in entries:
+        if isinstance(entry, CertificatePart):
+            prefix = joined.get(entry.short_address, b"") if entry.part_index else b""
+            joined[entry.short_address] = prefix + entry.data
+    return {address: data[2 : 2 + int.from_bytes(data[:2])] for address, data in joined.items()}
 
 
 def parse_page(data: bytes) -> Page:

@@ -21,7 +21,16 @@ from ridgemesh.crypto.command_key import create_command_key_records, parse_comma
 from ridgemesh.crypto.identity import KEY_BYTES, Identity
 from ridgemesh.crypto.roster import Member, Role
 from ridgemesh.crypto.snapshot import Snapshot, export_snapshot, import_snapshot, import_statement
-from ridgemesh.crypto.statement import CommandGrant, CommandKey, Entry, Revocation, sign_statement
+from ridgemesh.crypto.statement import (
+    CertificatePart,
+    CommandGrant,
+    CommandKey,
+    Entry,
+    Revocation,
+    join_certificates,
+    sign_statement,
+    split_certificate,
+)
 
 # A backup skips the keys that the original may have given to a device which is now being revoked.
 BACKUP_EPOCH_GAP = 64
@@ -124,8 +133,8 @@ class Issuer:
         self.is_backup = False
 
     def complete_statement(self, utc_s: float) -> None:
-        """Sign a statement unless every coordinator has the key of `command`."""
-        if self._list_command_entries((), 0, utc_s):
+        """Sign a statement unless every coordinator has the key of `command`, and is in the last one."""
+        if self._list_command_entries((), 0, utc_s) or self._list_certificate_entries(()):
             self._sign_statement([], self.roster.key_epoch, utc_s)
 
     def merge_roster(self, other: CertifiedRoster, utc_s: float) -> list[Member]:
@@ -173,7 +182,7 @@ class Issuer:
         own = self.roster
         generations = [key.generation for key in (own.get_command_key(), other.get_command_key()) if key]
         self._sign_statement(
-            [entry for entry in entries if not isinstance(entry, CommandGrant)],
+            [entry for entry in entries if not isinstance(entry, CommandGrant | CertificatePart)],
             max(own.key_epoch, other.key_epoch) + 1,
             utc_s,
             merge_number=max(own.number, other.number) + 1,
@@ -195,7 +204,11 @@ class Issuer:
             self._authority,
             roster.founding,
             previous,
-            [*self._list_command_entries(revoked, generation_min, utc_s), *entries],
+            [
+                *self._list_certificate_entries(revoked),
+                *self._list_command_entries(revoked, generation_min, utc_s),
+                *entries,
+            ],
             number=merge_number or roster.number + 1,
             key_epoch=key_epoch,
             merge_number=merge_number or roster.get_last_merge_number(),
@@ -203,6 +216,17 @@ class Issuer:
         )
         import_statement(roster, Snapshot(head, (*export_snapshot(roster).pages, *pages)))
         vars(self).pop("_free_addresses", None)
+
+    def _list_certificate_entries(self, revoked: Iterable[int]) -> list[Entry]:
+        roster = self.roster
+        listed = join_certificates(roster.statements.generate_entries())
+        addresses = set(roster.list_short_addresses(Role.COORDINATOR)).difference(listed, revoked)
+        return [
+            entry
+            for address in sorted(addresses)
+            if (data := roster.certificates.read_data(address))
+            for entry in split_certificate(address, data)
+        ]
 
     def _list_command_entries(self, revoked: Iterable[int], generation_min: int, utc_s: float) -> list[Entry]:
         """Return the entries after which each coordinator holds the command key, and no revoked one does."""

@@ -3,6 +3,7 @@
 from functools import partial
 
 import pytest
+from support.busy_district import create_links
 from support.canyon import create_node_without_custody
 from support.certificates import CertifiedDistrict
 from support.membership import LINKS, assert_text_is_delivered, list_frames
@@ -174,6 +175,27 @@ def test_callout_reaches_a_member_that_its_relay_does_not_know():
     call_node(coordinator, GroupService(coordinator.node.messenger).send_group_message, None, "Return")
 
     district.simulation.wait_until(node.list_inbox_contents, 30)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize(("is_published", "timeout_s"), [(True, 60), (False, 1200)])
+def test_first_callout_of_a_later_coordinator_reaches_45_founders(is_published, timeout_s):
+    links = create_links([15, 15, 15], ["gateway0", "relay0", "relay1"], loss=0.05)
+    district = create_district(["coordinator1"], links, coordinator_count=2)
+    simulation, coordinator = district.simulation, district.start_member("coordinator1")
+    if is_published:
+        district.issuer.complete_statement(district.utc_s)
+        district.publish_changes()
+    simulation.advance_time(600)
+    call_node(
+        coordinator,
+        GroupService(coordinator.node.messenger).send_group_message,
+        None,
+        "Return",
+        is_callout=True,
+    )
+
+    simulation.wait_until(lambda: all(node.list_inbox_contents() for node in simulation.handhelds), timeout_s)
 
 
 @pytest.mark.slow

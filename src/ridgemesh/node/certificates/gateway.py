@@ -42,6 +42,7 @@ BURST_S = 100.0  # The time whose shares can be spent at once.
 VERDICT_INTERVAL_S = 60.0  # In each, a handheld gets one verdict for its packets, and one for a presentation.
 EXPIRED_PACKET_INTERVAL_S = 2.0  # On average, between the packets of all expired guests.
 
+_ANSWER_GAP_S = 12.0  # For one certificate and one cell. It is below a handheld's first retry.
 _MASK_ADDRESS_COUNT = 256  # The handhelds of one block have different bits.
 
 
@@ -50,6 +51,7 @@ class CertifiedGatewayNode(CertifiedRouterNode, GatewayNode):
         super().__init__(context, now_s)
         self._certificate_refill_s = self._verdict_refill_s = -math.inf  # When each share is unused again.
         self._expired_refill_s = -math.inf
+        self._recent_answers: tuple[tuple[tuple[int, int], float], ...] = ()
         self._verdict_mask = 0
         self._mask_expiry_s = -math.inf
 
@@ -185,6 +187,9 @@ class CertifiedGatewayNode(CertifiedRouterNode, GatewayNode):
         roster = self.updater.roster
         member, data = roster.get_member(address), roster.certificates.read_data(address)
         is_new = compute_fingerprint(data) not in (0, fingerprint)
+        # The other handhelds of a cell overhear an answer, so their lookups have probably crossed it.
+        key = address, self.radio.find_last_relay(handheld)
+        is_new &= not any(item == key and now_s < end_s for item, end_s in self._recent_answers)
         if (
             member
             and member.role in MEMBER_ENDPOINT_ROLES
@@ -195,6 +200,7 @@ class CertifiedGatewayNode(CertifiedRouterNode, GatewayNode):
                 self._send_payload(handheld, Presentation(data), False, now_s) / CERTIFICATE_AIRTIME_SHARE
             )
             self._certificate_refill_s = max(self._certificate_refill_s, now_s) + cost_s
+            self._recent_answers = (*self._recent_answers[-3:], (key, now_s + _ANSWER_GAP_S))
 
     def _receive_certificate(self, handheld: int, data: bytes, now_s: float) -> None:
         roster, is_new = self.updater.roster, False

@@ -30,6 +30,8 @@ from ridgemesh.node.certificates.packets import (
 from ridgemesh.node.context import NodeContext
 from ridgemesh.node.handheld import HandheldNode
 from ridgemesh.radio.clock import compute_time_scale
+from ridgemesh.radio.fragments import get_whole_kind, split_fragment
+from ridgemesh.radio.wire.frame import extract_packets
 from ridgemesh.radio.wire.proofs import parse_aggregate_proof
 
 LOOKUP_GAP_S = 10.0  # Between two lookups of one handheld.
@@ -38,7 +40,9 @@ PRESENTATION_GAP_MIN_S = 30.0  # It doubles with each presentation that gets no 
 PRESENTATION_GAP_MAX_S = 900.0
 
 _PROBE_GAP_S = 30.0  # While an emergency has no recipient, and only handhelds are in range.
+_BROADCAST_LOOKUP_WINDOW_S = 30.0  # A whole cell needs that certificate, and overhears the first answer.
 _LOOKUP_COUNT_MAX = 64
+_FRAGMENT_COUNT_MAX = 16
 _HELD_PACKET_COUNT_MAX = 16
 _HELD_AGE_MAX_S = 120.0  # An older message may have expired at its sender.
 
@@ -52,6 +56,8 @@ class CertifiedHandheldNode(HandheldNode):
     def __init__(self, context: NodeContext, now_s: float) -> None:
         self._lookups: OrderedDict[int, _PendingLookup] = OrderedDict()  # By short address.
         self._held_packets: deque[tuple[Packet, set[int], float]] = deque(maxlen=_HELD_PACKET_COUNT_MAX)
+        self._fragments: OrderedDict[tuple[bytes, int], bytes] = OrderedDict()  # By transfer id and index.
+        self._overhearing_end_s = -math.inf
         self._time_scale = compute_time_scale(context.radio_parameters)
         self._lookup_due_s = math.inf
         self._lookup_allowed_s = self._presentation_allowed_s = self._probe_allowed_s = now_s
@@ -65,6 +71,31 @@ class CertifiedHandheldNode(HandheldNode):
     def receive_radio_frame(self, frame: bytes, margin_db: float | None, now_s: float) -> None:
         self.updater.has_stranded_emergency = self.messenger.is_emergency_awaiting_uplink()
         super().receive_radio_frame(frame, margin_db, now_s)
+        if self._lookups and now_s < self._overhearing_end_s:
+            with suppress(MalformedPacketError, StorageError):
+                for packet in extract_packets(frame):
+                    if (
+                        get_whole_kind(packet) == PacketKind.CERTIFICATE
+                        and packet.destination != self._short_address
+                    ):
+                        self._overhear_packet(packet, now_s)
+
+    def _overhear_packet(self, packet: Packet, now_s: float) -> None:
+        """Take a certificate from the answer to another handheld. Its signature authenticates it."""
+        data = packet.payload
+        if packet.kind is PacketKind.FRAGMENT:
+            _, transfer_id, index, count, part = split_fragment(packet)
+            insert_bounded(self._fragments, (transfer_id, index), part, _FRAGMENT_COUNT_MAX)
+            parts = [self._fragments.get((transfer_id, other), b"") for other in range(count)]
+            if not all(parts):
+                return
+            data = b"".join(parts)
+        payload = parse_certificate_payload(data)
+        if (
+            isinstance(payload, Presentation)
+            and parse_certificate(payload.certificate).member.short_address in self._lookups
+        ):
+            self._receive_payload(packet, payload, now_s)
 
     def get_timer(self) -> float:
         due_s = self._lookup_allowed_s if self.updater.roster.requested_call_sign else self._lookup_due_s
@@ -126,7 +157,11 @@ class CertifiedHandheldNode(HandheldNode):
             is_gateway_useless = packet.source in self._lookups or not self.radio.has_uplink
             if packet.destination == NEARBY_ADDRESS and packet.source in addresses and is_gateway_useless:
                 self._radio_updates.fetch_certificate(packet.source, packet.source, now_s)
-            self._add_lookups(addresses, now_s)
+            is_for_cell = packet.kind is PacketKind.GROUP and packet.destination != NEARBY_ADDRESS
+            window_s = _BROADCAST_LOOKUP_WINDOW_S * self._time_scale
+            self._add_lookups(
+                addresses, now_s, self.context.random.uniform(0, window_s) if is_for_cell else 0
+            )
 
     def _receive_custody_packet(self, packet: Packet, now_s: float) -> None:
         """Each holder of a bundle gets the certificate of its source from the previous holder."""
@@ -170,13 +205,14 @@ class CertifiedHandheldNode(HandheldNode):
             read_members()
         self._add_lookups(addresses, now_s)
 
-    def _add_lookups(self, addresses: set[int], now_s: float) -> None:
+    def _add_lookups(self, addresses: set[int], now_s: float, delay_s: float = 0) -> None:
         for address in sorted(addresses):
+            self._overhearing_end_s = now_s + _HELD_AGE_MAX_S * self._time_scale
             lookup = self._lookups.get(address)
             if lookup is None or (
                 lookup.attempt_count == len(LOOKUP_RETRY_DELAYS_S) and now_s >= lookup.due_s
             ):
-                insert_bounded(self._lookups, address, _PendingLookup(now_s, 0), _LOOKUP_COUNT_MAX)
+                insert_bounded(self._lookups, address, _PendingLookup(now_s + delay_s, 0), _LOOKUP_COUNT_MAX)
         self._schedule_lookups(self._lookup_allowed_s)
 
     def _list_open_lookups(self) -> list[tuple[int, _PendingLookup]]:
