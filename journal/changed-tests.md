@@ -316,7 +316,7 @@ Their author lists these. Another model read the changes up to d38ca3bc, and fou
 
 # Certificates as the only mechanism
 
-[certificates.md](certificates.md) has the reasons. The tests are in `tests/provisioning/` unless stated. Rows in bold changed their meaning.
+[certificates.md](certificates.md) has the reasons. The tests are in `tests/provisioning/` unless stated. Rows in bold changed their meaning, and another model has read them. It asked for the remaining expected failure and the old links, and calls the refused first use of a call sign a regression.
 
 | Deleted | Its mechanism |
 | --- | --- |
@@ -327,15 +327,15 @@ Their author lists these. Another model read the changes up to d38ca3bc, and fou
 | Ported | Change |
 | --- | --- |
 | Seven expected failures | They pass unchanged: `added_while_the_handheld_was_off[60]`, `routine_text_after_separate_revocations[4]`, `additions_and_separate_revocations[4]`, `restored_authority_issues`, `busy_chain_of_relays`, and `refuses_every_write` with the statement's number. For `two_histories`, see below. |
-| **`test_forks.py`: `two_histories`** | The second history is a backup, with its own addresses, as `district backup` makes it. A copy by hand still conflicts, which the next test and known-issues.md cover. |
+| **`test_forks.py`: `two_histories`** | The second history is a backup, with its own addresses, as `district backup` makes it. A copy by hand still conflicts, and stays an expected failure. |
 | **`test_key_convergence.py`: `abandoned_history`, now `another_history`** | Nothing is abandoned. Both coordinators must raise `forked_roster`, instead of one `abandoned_roster`. |
-| **`test_forks.py`: `fork_is_reported…`, both** | Additions alone no longer fork, so the second history also replaces the key. The added coordinator needs no repair. A new test has the fork of an earlier release. |
+| **`test_forks.py`: `fork_is_reported…`, both** | Additions of handhelds no longer fork, so the simulated second history also replaces the key. The added coordinator needs no repair. A new test has the fork of an earlier release. |
 | **`test_commands.py`: `spread_between_real_processes`** | A handheld's first use of a later member's call sign is refused, with "try again in a minute". It knew every call sign before. |
 | **`test_commands.py`: `restored_backup_is_reported`** | The original also revokes, for the same reason. `district merge` replaces the copying of `roster.bin`. |
 | **`test_outdated_handheld.py`: `only_a_rejected_emergency`** | A replaced command key lasts seven days, so the test sets that age to 0 to get a rejection. |
 | **`test_issuer.py`: `first_statement_brings_a_node…`, now `valid_only_for_the_last_serial_roster`** | The statement no longer restates serial changes. `upgrade/test_serial_update.py` tests the catching up. |
 | **`console/test_warnings.py`: `expired_guest`** | The text says that its SOS is received. |
-| **`node/certificates/test_admission.py`: `sos_of_an_unknown_member`** | With new draws, the one broadcast within the limit collided with a hidden gateway's beacon, as a founder's would. The handhelds' link is now 15 dB stronger. Limits and seed are unchanged. |
+| **`node/certificates/test_admission.py`: `sos_of_an_unknown_member`** | With new draws, the one broadcast within the limit collided with a hidden gateway's beacon, as a founder's would. The old limits now apply with a link that is 15 dB stronger, and the old links have twice the time. |
 | `test_large_updates.py`: `passes_an_early_key_on…` and `last_page_of_revocations` | One test with 16, 17 and 79 revocations: a relay takes and grants no key before the last page. |
 | `test_large_updates.py`: `key_overtakes_a_long_update`; `test_key_behind_roster.py`: `relay_with_an_older_roster` | They no longer assert that a node still lacks updates. |
 | `test_key_behind_roster.py`: `chunk_for_an_early_request` | A revoked relay gets the statement too. The case of an unsigned revocation is gone. |

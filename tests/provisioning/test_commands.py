@@ -200,7 +200,7 @@ def test_changes_spread_between_real_processes(tmp_path):
             join_by_card("guest", "coordinator", f"--hub {hub_address}")
             run_line("district revoke d lost")
             for _ in range(2):
-                assert "roster 2 and key epoch 1" in run_line("publish d/district.update -n d/nodes/base")
+                assert "roster 3 and key epoch 1" in run_line("publish d/district.update -n d/nodes/base")
             wait_for_key(gateway)
             wait_until(lambda: lost.get_status()["membership"]["is_revoked"])
             with pytest.raises(InputError, match="this device is revoked"):

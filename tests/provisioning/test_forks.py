@@ -80,15 +80,23 @@ def test_fork_is_reported_and_a_merge_excludes_the_revoked_device(
     assert not any(map(list_alerts, nodes))
 
 
-@pytest.mark.parametrize("is_forked", [False, True])
-def test_gateways_of_two_histories_are_no_duplicate_device(is_forked):
+ADDRESS_IS_SHARED = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a directory that is copied by hand issues the same addresses"
+)
+
+
+@pytest.mark.parametrize(
+    ("is_forked", "is_backup"),
+    [(False, False), (True, True), pytest.param(True, False, marks=ADDRESS_IS_SHARED)],
+)
+def test_gateways_of_two_histories_are_no_duplicate_device(is_forked, is_backup):
     links = create_chain("gateway0", "gateway1", "gateway2", "gateway0", "handheld0")
     simulation = create_district(links=links, gateway_count=3)
     membership = simulation.coordinators[0].host.membership
     computers = {"South": simulation.nodes["gateway1"], "East": simulation.nodes["gateway2"]}
     for copy_index, (call_sign, computer) in enumerate(computers.items()):
         roster = copy(membership.roster)
-        issuer = Issuer(simulation.district.authority, roster, copy_index * is_forked)
+        issuer = Issuer(simulation.district.authority, roster, copy_index * is_backup)
         for name in [call_sign] if is_forked else computers:
             issuer.certify_member(parse_addition(create_addition(Role.GATEWAY, name), 0))
         identity = generate_identity(Random(call_sign))

@@ -108,13 +108,24 @@ def test_unknown_call_sign_is_fetched_for_the_next_attempt():
 
 
 @pytest.mark.parametrize(
-    ("has_gateway", "is_published", "timeout_s"), [(False, False, 120), (True, True, 120), (True, False, 300)]
+    ("has_gateway", "is_published", "margin_db", "timeout_s"),
+    [
+        (False, False, 20, 120),
+        (True, True, 35, 120),
+        (True, False, 35, 300),
+        (True, True, 20, 240),
+        (True, False, 20, 600),
+    ],
 )
-def test_sos_of_an_unknown_member_is_shown_to_a_handheld_in_range(has_gateway, is_published, timeout_s):
-    """If the gateway lacks the certificate too, the SOS is shown after its first repetition."""
-    # The stronger link wins if the SOS collides with a frame of the hidden gateway.
+def test_sos_of_an_unknown_member_is_shown_to_a_handheld_in_range(
+    has_gateway, is_published, margin_db, timeout_s
+):
+    """If the gateway lacks the certificate too, the SOS is shown after its first repetition.
+
+    At equal margins, a frame of the hidden gateway can destroy a broadcast, which costs one more repetition.
+    """
     links = (
-        create_chain("handheld0", "handheld1", margin_db=35)
+        create_chain("handheld0", "handheld1", margin_db=margin_db)
         + create_chain("handheld1", "gateway0") * has_gateway
     )
     # A forwarded SOS of a published member is proven so soon that nobody in range is alerted.

@@ -51,7 +51,7 @@ class CertifiedGatewayNode(CertifiedRouterNode, GatewayNode):
         super().__init__(context, now_s)
         self._certificate_refill_s = self._verdict_refill_s = -math.inf  # When each share is unused again.
         self._expired_refill_s = -math.inf
-        self._recent_answers: tuple[tuple[tuple[int, int], float], ...] = ()
+        self._answer_mask, self._answer_expiry_s = 0, -math.inf  # Has a bit for each certificate and cell.
         self._verdict_mask = 0
         self._mask_expiry_s = -math.inf
 
@@ -188,8 +188,10 @@ class CertifiedGatewayNode(CertifiedRouterNode, GatewayNode):
         member, data = roster.get_member(address), roster.certificates.read_data(address)
         is_new = compute_fingerprint(data) not in (0, fingerprint)
         # The other handhelds of a cell overhear an answer, so their lookups have probably crossed it.
-        key = address, self.radio.find_last_relay(handheld)
-        is_new &= not any(item == key and now_s < end_s for item, end_s in self._recent_answers)
+        if now_s >= self._answer_expiry_s:
+            self._answer_mask, self._answer_expiry_s = 0, now_s + _ANSWER_GAP_S
+        bit = 1 << hash((address, self.radio.find_last_relay(handheld))) % _MASK_ADDRESS_COUNT
+        is_new &= not self._answer_mask & bit
         if (
             member
             and member.role in MEMBER_ENDPOINT_ROLES
@@ -200,7 +202,7 @@ class CertifiedGatewayNode(CertifiedRouterNode, GatewayNode):
                 self._send_payload(handheld, Presentation(data), False, now_s) / CERTIFICATE_AIRTIME_SHARE
             )
             self._certificate_refill_s = max(self._certificate_refill_s, now_s) + cost_s
-            self._recent_answers = (*self._recent_answers[-3:], (key, now_s + _ANSWER_GAP_S))
+            self._answer_mask |= bit
 
     def _receive_certificate(self, handheld: int, data: bytes, now_s: float) -> None:
         roster, is_new = self.updater.roster, False
