@@ -12,6 +12,7 @@ _IDLE_LOAD_SHARE = 0.7
 # The messages in `SurveyTable.get_surge_count` that start cells at once. A tree near its limit drains the
 # backlog of an overload slowly, so the averaged loads are too late. The count of 1,000 an hour is 4 ± 1.5.
 _SURGE_COUNT_MIN, _SURGE_COUNT_PER_GATEWAY = 12, 1.25
+_DENSE_SURGE_COUNT = 5
 
 
 class DemandMonitor:
@@ -26,6 +27,7 @@ class DemandMonitor:
         total_limit = max(START_MEAN_LOAD_PER_HOUR * len(loads), START_LOAD_PER_HOUR)
         total_limit = DENSE_START_LOAD_PER_HOUR if table.is_dense else total_limit
         surge_limit = max(_SURGE_COUNT_PER_GATEWAY * len(loads), _SURGE_COUNT_MIN)
+        surge_limit = _DENSE_SURGE_COUNT if table.is_dense else surge_limit
         load_share = max(max(loads) / START_LOAD_PER_HOUR, self.load_per_hour / total_limit)
         is_overloaded = load_share >= 1 or table.get_surge_count(now_s) >= surge_limit
         if is_overloaded or load_share >= _IDLE_LOAD_SHARE:

@@ -29,6 +29,7 @@ TREE_REPORT_INTERVAL_S = 30.0
 _LINK_COUNT_MAX = 24
 _CELL_COUNT_MAX = 48  # With the links, they fit one backbone packet.
 _SAMPLE_COUNT_MAX = 40  # A level is the mean of so many observations, because slow fading lasts minutes.
+_SAMPLE_BIAS_DB = 2.0  # Of a single observation: a weak link is heard only while fading favors it.
 _PLAIN_LEVEL_DB = 10  # Without signal reports.
 _REPORT_DELAY_S = 60.0, 180.0  # In contention. After a boot, most neighbors have been heard by then.
 _REPORT_INTERVAL_MIN_S, _REPORT_INTERVAL_MAX_S, _REPORT_INTERVAL_GROWTH = 200.0, 3600.0, 3
@@ -134,7 +135,10 @@ class PlanReporter:
             frequency=share.frequency if share and not share.is_withdrawal else NO_CELL,
             timing_digest=compute_timing_digest(encode_timing(parameters)),
             utilization=access.utilization if access.is_in_cell else None,
-            levels_db={address: level_db for address, level_db, _ in self._levels},
+            levels_db={
+                address: max(level_db - _SAMPLE_BIAS_DB / count, 0)
+                for address, level_db, count in self._levels
+            },
         )
 
     def create_tree_report(self, radio: RelayNetwork, now_s: float) -> TreeReport:

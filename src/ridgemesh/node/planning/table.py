@@ -83,7 +83,7 @@ class SurveyTable:
             start_s,
             math.inf if report.utilization is None else min(end_s, now_s),
         )
-        if (last := self.links.get(reporter)) and last.parent != report.parent:
+        if (last := self.links.get(reporter)) and last.parent not in (0, report.parent):
             self._relieved_s |= dict.fromkeys(self._list_path(reporter), now_s)
         levels_db = self.links[reporter].levels_db if reporter in self.links else {}
         levels_db |= {peer: level_db for peer, level_db in report.levels_db.items() if self._is_relay(peer)}

@@ -49,7 +49,7 @@ class PlannerSettings:
     # A revision changes a parent or a frequency only for this gain for each handheld that it affects.
     parent_change_cost: float = 0.02
     parent_change_lateness: float = 0.15  # For the noise of the measured traffic.
-    frequency_change_cost: float = 0.05
+    frequency_change_cost: float = 0.15
 
     # A tree's period is the shortest that keeps its relays within `period_utilization`. The lower limit
     # rises from `period_idle_s` without load to `period_min_s` at `period_load_per_hour`.

@@ -12,7 +12,7 @@ from ridgemesh.radio.planning.costs import PlannerSettings
 from ridgemesh.radio.planning.survey import Levels, Survey
 from ridgemesh.radio.planning.trees import Forest
 
-_DENSE_LINK_COUNT = 20  # A report has at most 24 links. The median relay of a generated district has about 5.
+_DENSE_LINK_COUNT = 14  # A report has at most 24 links. The median relay of a generated district has about 5.
 _NEARBY_EXCESS_DB = 2.0
 
 

@@ -12,8 +12,9 @@ from ridgemesh.radio.planning.trees import IDLE_HANDHELD_COUNT, Forest
 
 Conflicts = dict[int, defaultdict[int, float]]  # Symmetric, by the addresses of two relays.
 
-_STEPS_PER_RELAY = 1500
-_FLOWS_PER_YIELD, _MOVES_PER_YIELD = 500, 10_000
+_ROUND_COUNT, _REVISION_ROUND_COUNT = 75, 15
+_STEPS_PER_RELAY = 20  # In each round.
+_FLOWS_PER_YIELD = 500
 _INITIAL_TEMPERATURE, _REVISION_TEMPERATURE = 5.0, 0.05
 _RATE_MIN_PER_S = 0.002  # Of a handheld. A plan for a light load keeps the frequencies that a peak needs.
 # The airtime of a message and its proof: from a handheld, to a handheld, and in each direction of a link.
@@ -111,17 +112,17 @@ def assign_frequencies(
         for other, conflict in conflicts[address].items():
             costs[address][frequencies[other]] += conflict
     moves = [(relay, frequency) for relay in forest.relays for frequency in range(frequency_count)]
-    step_count = _STEPS_PER_RELAY * len(forest.relays)
-    temperatures = list_temperatures(_REVISION_TEMPERATURE if previous else _INITIAL_TEMPERATURE, step_count)
-    steps = zip(random.choices(moves, k=step_count), temperatures, strict=True)
-    for index, ((address, frequency), temperature) in enumerate(steps):
-        if index % _MOVES_PER_YIELD == 0:
-            yield
-        current = frequencies[address]
-        change = costs[address][frequency] - costs[address][current]
-        if frequency != current and is_accepted(change, temperature, random):
-            frequencies[address] = frequency
-            for other, conflict in conflicts[address].items():
-                costs[other][current] -= conflict
-                costs[other][frequency] += conflict
+    round_count = _REVISION_ROUND_COUNT if previous else _ROUND_COUNT
+    for temperature in list_temperatures(
+        _REVISION_TEMPERATURE if previous else _INITIAL_TEMPERATURE, round_count
+    ):
+        yield
+        for address, frequency in random.choices(moves, k=_STEPS_PER_RELAY * len(forest.relays)):
+            current = frequencies[address]
+            change = costs[address][frequency] - costs[address][current]
+            if frequency != current and is_accepted(change, temperature, random):
+                frequencies[address] = frequency
+                for other, conflict in conflicts[address].items():
+                    costs[other][current] -= conflict
+                    costs[other][frequency] += conflict
     return frequencies
