@@ -101,3 +101,17 @@ def test_survey_without_a_root_gives_no_share():
 def test_unusable_frequency_count_is_refused(frequency_count):
     with pytest.raises(InputError, match=f"3 to 16 frequencies, not {frequency_count}"):
         plan_survey(create_random_survey(0), frequency_count=frequency_count)
+
+
+def test_estimated_handhelds_are_not_expected_to_leave_a_crowded_branch():
+    links, groups = [(1, 3, 20), (2, 3, 8)], [(40, {1: 20}), (50, {3: 20, 2: 18})]
+    survey = create_survey([1, 2], links, groups)
+    cells = {handheld: max(levels, key=levels.get) for handheld, levels in survey.handheld_levels_db.items()}
+    plan = plan_survey(survey._replace(cells=cells), 2200)
+    assert plan.cells == cells and plan.shares[3].parent == 2
+
+
+def test_relay_with_a_hopeless_link_does_not_hide_the_saturation_of_its_tree():
+    links = [(1, 3, 25), (2, 3, 7), (1, 4, 0)]
+    survey = create_survey([1, 2], links, [(60, {1: 20}), (30, {3: 20}), (1, {4: 20})])
+    assert plan_survey(survey, 2500).shares[3].parent == 2

@@ -1,0 +1,77 @@
+"""The start of cells and the change of a parent, for the nodes that they could leave behind."""
+
+import pytest
+from support.cells import (
+    NOTICE_S,
+    create_cell_mesh,
+    create_plans,
+    drop_frames,
+    get_cell_status,
+    get_mesh_time_s,
+    install_plans,
+)
+from support.radio_mesh import RadioMesh
+
+from ridgemesh.core.ports import RadioParameters
+from ridgemesh.testbed.sim.medium import RadioLink
+
+PARAMETERS = RadioParameters(frequency_count=8)
+
+
+@pytest.mark.parametrize("seed", range(1, 5))
+def test_branch_keeps_its_uplink_while_it_moves_to_a_deeper_parent(seed):
+    frequencies = {"g0": 1, "g1": 2, "r2": 3, "r3": 4, "r4": 5, "r5": 6}
+    parents = {"r2": "g0", "r3": "r2", "r4": "g1", "r5": "r4"}
+    mesh = create_cell_mesh("g0-r2-r3-h6 g1-r4-r5-r2", parents, frequencies, seed=seed, loss=0)
+    effective_s = get_mesh_time_s(mesh) + NOTICE_S
+    install_plans(mesh, create_plans(mesh, parents | {"r2": "r5"}, frequencies, effective_s, version=2))
+    for _ in range(NOTICE_S + 60):
+        mesh.advance_time(1)
+        assert mesh["r2"].radio.has_uplink and mesh["r3"].radio.has_uplink
+    assert mesh["r2"].radio.parent == mesh["r5"].short_address
+    assert mesh.transfer_payload("h6", "g1") and mesh.transfer_payload("g1", "h6")
+
+
+@pytest.mark.parametrize("seed", range(1, 5))
+def test_idle_handheld_that_missed_the_start_joins_without_a_search(seed):
+    mesh = RadioMesh("g0-h1", seed, PARAMETERS, loss=0)
+    mesh.advance_time(300)
+    start_s = mesh.scheduler.now_s + NOTICE_S
+    drop_frames(mesh["h1"], lambda frame: frame.header and mesh.scheduler.now_s < start_s)
+    install_plans(mesh, create_plans(mesh, {}, {"g0": 5}, get_mesh_time_s(mesh) + NOTICE_S))
+    for _ in range(NOTICE_S + 20):
+        mesh.advance_time(1)
+        assert get_cell_status(mesh["h1"])["mode"] != "search"
+    assert get_cell_status(mesh["h1"]) == {"mode": "cell", "frequency": 5}
+
+
+@pytest.mark.parametrize(("start_s", "is_found"), [(150, True), (600, False)])
+def test_relay_scans_for_neighbors_only_after_a_short_survey(start_s, is_found):
+    mesh = RadioMesh("g0-h2 g1-h3", parameters=PARAMETERS, loss=0)
+    links = [RadioLink("g0", "h2", 15, 0), RadioLink("g0", "g1", 15, 0)]
+    mesh.medium.set_links("g0", links)
+    mesh.advance_time(start_s)
+    plans = create_plans(mesh, {}, {"g0": 2, "g1": 6}, get_mesh_time_s(mesh))
+    install_plans(mesh, {name: plan._replace(is_standby=True) for name, plan in plans.items()})
+    for name in plans:
+        mesh[name].radio.cell_access.schedule_start(5, mesh[name].get_time_s())
+        mesh[name].schedule_timer()
+    mesh.advance_time(30)
+    senders = set()
+    drop_frames(mesh["g0"], lambda frame: senders.add(frame.sender))
+    mesh.advance_time(300)
+    assert (mesh["g1"].short_address in senders) == is_found
+    assert mesh.transfer_payload("h2", "g0", timeout_s=20)
+
+
+def test_channel_that_delays_every_frame_does_not_make_a_modem_seem_slow():
+    mesh = RadioMesh("g0-h1", parameters=PARAMETERS, loss=0)
+    modem = mesh["g0"].modem
+    transmit_frame = modem.transmit_frame
+    modem.transmit_frame = lambda frame: mesh.scheduler.call_at(
+        mesh.scheduler.now_s + 0.5 * (not modem.full_duplex), transmit_frame, frame
+    )
+    mesh.advance_time(12)
+    for _ in range(60):
+        mesh.transfer_payload("g0", "h1", timeout_s=10)
+    assert not mesh["g0"].radio.cell_access.is_modem_slow
