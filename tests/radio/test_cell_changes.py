@@ -59,9 +59,33 @@ def test_relay_scans_for_neighbors_only_after_a_short_survey(start_s, is_found):
     mesh.advance_time(30)
     senders = set()
     drop_frames(mesh["g0"], lambda frame: senders.add(frame.sender))
-    mesh.advance_time(300)
+    for _ in range(15):
+        assert mesh.transfer_payload("h2", "g0", timeout_s=20)
     assert (mesh["g1"].short_address in senders) == is_found
+
+
+@pytest.mark.parametrize("is_deaf", [False, True])
+def test_handheld_leaves_a_silent_root_only_if_that_cannot_receive(is_deaf):
+    mesh = create_cell_mesh("g0-h2-g1-g0", {}, {"g0": 2, "g1": 6}, loss=0)
+    mesh.medium.set_links("h2", [RadioLink("h2", "g0", 25, 0), RadioLink("h2", "g1", 4, 0)])
+    mesh.advance_time(300)
     assert mesh.transfer_payload("h2", "g0", timeout_s=20)
+    drop_frames(mesh["g0"], lambda frame: is_deaf)
+    mesh.advance_time(600)
+    assert mesh["g0"].radio.cell_access.is_deaf == is_deaf
+    assert mesh.transfer_payload("h2", "g1" if is_deaf else "g0", timeout_s=20)
+
+
+def test_new_share_keeps_a_child_that_the_planner_does_not_know():
+    parents, frequencies = {"r2": "g0"}, {"g0": 1, "g1": 2, "r2": 3}
+    mesh = create_cell_mesh("g0-r2-g1 r2-h3", parents, frequencies, loss=0)
+    mesh["g0"].power_off()
+    mesh.advance_time(240)
+    adopter = mesh["r2"].radio.parent
+    assert adopter == mesh["g1"].short_address
+    install_plans(mesh, create_plans(mesh, {}, {"g1": 2}, get_mesh_time_s(mesh), version=2))
+    mesh.advance_time(6)
+    assert mesh.transfer_payload("h3", "g1", timeout_s=30)
 
 
 def test_channel_that_delays_every_frame_does_not_make_a_modem_seem_slow():

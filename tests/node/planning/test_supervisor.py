@@ -49,6 +49,7 @@ class ReportingDistrict:
         self.handheld_counts = dict.fromkeys(self.levels_db, 15)
         self.timings = dict.fromkeys(self.levels_db, encode_timing(RadioParameters()))
         self.has_started, self.message_counts, self.utilizations = False, {}, {}
+        self.failed_receivers = set()
         self.adopters = {}  # Of the relays that have left their planned parents, until their next share.
         self.shares, self.orders, self.deaf, self.planners = {}, [], set(), {}
         for address in sorted(self.addresses[f"coordinator{index}"] for index in range(2)):
@@ -90,6 +91,7 @@ class ReportingDistrict:
             compute_timing_digest(self.timings[relay]),
             self.utilizations.get(relay, share.utilization) if is_in_cell else None,
             self.levels_db[relay],
+            relay in self.failed_receivers,
         )
         data = encode_link_report(links)
         if relay == gateway:
@@ -400,3 +402,23 @@ def test_dense_district_starts_cells_at_a_load_that_its_one_channel_can_deliver(
     district.advance_time(400)
     assert district.has_started == has_started
     assert any(share.is_aligned for share in district.shares.values())
+
+
+def test_branch_leaves_a_gateway_that_reports_a_failed_receiver():
+    district = create_planned_district()
+    district.failed_receivers.add(district.addresses["gateway0"])
+    district.advance_time(100)
+    assert {district.shares[relay].root for relay in district.relays} == {district.addresses["gateway1"]}
+
+
+def test_displaced_relay_is_not_sent_back_to_a_parent_that_does_not_answer():
+    district = create_planned_district(links=[*LINKS[:2], *create_chain("gateway0", "relay1", margin_db=3)])
+    gateway, parent, child = (district.addresses[name] for name in ("gateway0", "relay0", "relay1"))
+    version = district.shares[child].version
+    district.deaf.add(parent)
+    district.adopters[child] = gateway
+    district.send_report(child)
+    district.advance_time(40)
+    assert district.shares[child].version == version
+    district.advance_time(30)
+    assert district.shares[child].parent == gateway

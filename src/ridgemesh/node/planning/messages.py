@@ -20,6 +20,7 @@ NO_CELL = 0xFF
 # version, parent, frequency count, frequency, timing digest, utilization or `NO_CELL`
 _LINK_REPORT = struct.Struct(">HHBBBB")
 _DISPLACED_FLAG = 0x8000  # In the parent.
+_DEAF_FLAG = 0x80  # In the frequency count.
 _UTILIZATION_STEPS, _STEPS_PER_DB = 128, 4
 _TIMING = struct.Struct(">4f")  # bit rate, preamble, latency, jitter
 _LINK = struct.Struct(">HB")
@@ -37,6 +38,7 @@ class LinkReport(NamedTuple):
     timing_digest: int  # Of `encode_timing`. Slots require the same timing at both ends.
     utilization: float | None  # As measured, or None while the relay is not in its cell.
     levels_db: dict[int, float]  # By the sending relay.
+    is_deaf: bool = False  # Whether its receiver has failed. The levels are then from before that.
 
 
 class CellCount(NamedTuple):
@@ -79,7 +81,10 @@ def compute_timing_digest(timing: bytes) -> int:
 
 
 def encode_link_report(report: LinkReport) -> bytes:
-    version, parent, is_displaced, frequency_count, frequency, digest, utilization, levels_db = report
+    version, parent, is_displaced, frequency_count, frequency, digest, utilization, levels_db, is_deaf = (
+        report
+    )
+    frequency_count |= _DEAF_FLAG * is_deaf
     code = NO_CELL if utilization is None else min(round(utilization * _UTILIZATION_STEPS), NO_CELL - 1)
     parent |= _DISPLACED_FLAG * is_displaced
     return _LINK_REPORT.pack(version, parent, frequency_count, frequency, digest, code) + b"".join(
@@ -96,9 +101,18 @@ def parse_link_report(data: bytes) -> LinkReport:
     except struct.error as error:
         raise MalformedPacketError(f"a link report cannot have {len(data)} bytes") from error
     is_displaced, parent = divmod(parent, _DISPLACED_FLAG)
+    is_deaf, frequency_count = divmod(frequency_count, _DEAF_FLAG)
     utilization = None if code == NO_CELL else code / _UTILIZATION_STEPS
     return LinkReport(
-        version, parent, bool(is_displaced), frequency_count, frequency, digest, utilization, levels_db
+        version,
+        parent,
+        bool(is_displaced),
+        frequency_count,
+        frequency,
+        digest,
+        utilization,
+        levels_db,
+        bool(is_deaf),
     )
 
 

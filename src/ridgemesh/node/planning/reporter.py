@@ -134,6 +134,7 @@ class PlanReporter:
             frequency_count=1 if access.is_modem_slow else parameters.frequency_count,
             frequency=share.frequency if share and not share.is_withdrawal else NO_CELL,
             timing_digest=compute_timing_digest(encode_timing(parameters)),
+            is_deaf=access.is_in_cell and access.is_deaf,
             utilization=access.utilization if access.is_in_cell else None,
             levels_db={
                 address: max(level_db - _SAMPLE_BIAS_DB / count, 0)

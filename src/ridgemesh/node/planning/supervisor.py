@@ -42,6 +42,7 @@ _RETRY_INTERVAL_MIN_S, _RETRY_INTERVAL_MAX_S, _RETRY_GROWTH = 20.0, 300.0, 1.25
 _REQUEST_DELAY_S = 240.0  # A relay that has just started reports by itself.
 _SILENT_INTERVAL_S = 45.0  # That of the fifth request.
 _TAKEOVER_TIMEOUT_S = 150.0
+_PARENT_TIMEOUT_S = 45.0
 _SURVEY_TIMEOUT_S, _UNREPORTED_SHARE_MAX = 90.0, 0.25
 _SETTLING_S = 45.0  # After a plan takes effect, the routes follow it.
 _DELIVERY_TIMEOUT_S, _UNCONFIRMED_SHARE_MAX = 40.0, 0.1  # Of a first plan that is needed at once.
@@ -68,7 +69,7 @@ class PlanSupervisor:
         self.state = "inactive"
         self.timer_s = math.inf
         self._timebase_id = b""
-        # The timebase, and each relay with whether it was a root, and displaced.
+        # The timebase, and each relay with whether it was a root, and displaced or deaf.
         self._reviewed_inputs: tuple[bytes, set[tuple[int, bool, bool]]] | None = None
         self._demand = DemandMonitor(0)
         self._tick: Steps[None] | None = None  # While a plan is being computed.
@@ -147,11 +148,19 @@ class PlanSupervisor:
         template = RelayPlan(effective_s % 0xFFFF + 1, effective_s, frequency=0, period_s=0)
         displaced = self._table.find_displaced_relays(self.shares, now_s)
         reported = gateways.keys() & self._table.links
-        inputs = timebase_id, {(relay, relay == gateways[relay], relay in displaced) for relay in reported}
+        inputs = (
+            timebase_id,
+            {
+                (relay, relay == gateways[relay], relay in displaced or self._table.links[relay].is_deaf)
+                for relay in reported
+            },
+        )
         if has_cells and not self._demand.is_needed:
             self.state, plan, self._review_due_s = "contention", None, now_s
         elif self._is_survey_incomplete(gateways, has_cells, now_s):
             self.state, self._review_due_s = "surveying", now_s
+            return
+        elif has_cells and self._awaits_parent(now_s):
             return
         elif now_s >= self._review_due_s or inputs != self._reviewed_inputs:
             interval_s = _CELL_REVIEW_INTERVAL_S if has_cells else self._review_interval_s
@@ -174,6 +183,10 @@ class PlanSupervisor:
             self.shares |= revisions
             self._settled_s = now_s + notice_s + _SETTLING_S
             self._retries.clear()
+
+    def _awaits_parent(self, now_s: float) -> bool:
+        """A displaced relay must not be sent back to a parent that has failed."""
+        return any(age_s < _PARENT_TIMEOUT_S for age_s in self._table.find_silent_parents(now_s).values())
 
     def _is_survey_incomplete(self, gateways: dict[int, int], has_cells: bool, now_s: float) -> bool:
         """Overload can silence a relay for good. One that is silent without it may be unable to retune."""
@@ -225,7 +238,7 @@ class PlanSupervisor:
 
     def _send_orders(self, gateways: dict[int, int], has_cells: bool, now_s: float) -> None:
         """Repeat each relay's share, or the request for its report, until a report shows its effect."""
-        is_needed = self._demand.is_needed
+        is_needed, silent_parents = self._demand.is_needed, self._table.find_silent_parents(now_s)
         for relay, gateway in gateways.items():
             report, share = self._table.links.get(relay), self.shares.get(relay)
             if report is None:
@@ -233,6 +246,8 @@ class PlanSupervisor:
             elif share and share.version != report.version:
                 share = share._replace(is_standby=not (has_cells or share.is_withdrawal))
                 order, delay_s = encode_order(PlanOrder(self._timebase_id, share)), 0
+            elif relay in silent_parents:
+                order, delay_s = REPORT_REQUEST, 0
             else:
                 self._retries.pop(relay, None)
                 continue

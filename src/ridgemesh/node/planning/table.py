@@ -46,6 +46,7 @@ class _Sighting(NamedTuple):
 class _Departure(NamedTuple):
     version: int  # Of the share whose parent the relay has left.
     seen_s: float
+    first_s: float  # When this departure became known.
     previous_s: float  # When it had left the same parent under an earlier share.
 
 
@@ -60,6 +61,7 @@ class SurveyTable:
         self._returned_s: dict[int, float] = {}  # From a restart, an absence or an outage of the uplink.
         self._relieved_s: dict[int, float] = {}  # When a relay last lost a branch, or its own parent.
         self._survey_spans_s: dict[int, tuple[float, float]] = {}  # From a relay's first report to its cell.
+        self._reported_s: dict[int, float] = {}
         self._departures: dict[tuple[int, int], _Departure] = {}  # By child and planned parent.
         self._surge_count, self._updated_s = 0.0, -math.inf
         self._message_counts: dict[int, float] = {}  # By relay. Both decay from `_updated_s`.
@@ -76,6 +78,7 @@ class SurveyTable:
         else:
             report, previous = parse_link_report(data), self._sightings.get(reporter)
             self._record_sighting(reporter, previous.handheld_count if previous else 0, gateway, now_s)
+        self._reported_s[reporter] = now_s
         if not report.version:
             self._returned_s[reporter] = now_s
         start_s, end_s = self._survey_spans_s.get(reporter, (now_s, math.inf))
@@ -178,17 +181,30 @@ class SurveyTable:
             share, report = shares[relay], self.links[relay]
             if share.version == report.version and share.parent and report.is_displaced:
                 displaced.add(relay)
-                last = self._departures.get((relay, share.parent), _Departure(0, -math.inf, -math.inf))
+                last = self._departures.get(
+                    (relay, share.parent), _Departure(0, -math.inf, -math.inf, -math.inf)
+                )
                 previous_s = last.previous_s if last.version == share.version else last.seen_s
-                self._departures[relay, share.parent] = _Departure(share.version, now_s, previous_s)
+                first_s = last.first_s if last.version == share.version else now_s
+                self._departures[relay, share.parent] = _Departure(share.version, now_s, first_s, previous_s)
         return displaced
+
+    def find_silent_parents(self, now_s: float) -> dict[int, float]:
+        """Return for how long each relay has not reported since a child left it. It may have failed."""
+        present = self.list_gateways(now_s)
+        return {
+            parent: now_s - departure.first_s
+            for (_, parent), departure in self._departures.items()
+            if parent in present
+            and self._reported_s.get(parent, math.inf) < departure.first_s > now_s - _SUSPICION_S
+        }
 
     def _is_link_suspect(self, child: int, parent: int, now_s: float) -> bool:
         """Return whether `child` has left `parent` twice lately, and no outage of either explains it.
 
         Fading or a busy parent can cause one departure, and the next best link is often much worse.
         """
-        _, seen_s, previous_s = self._departures[child, parent]
+        _, seen_s, _, previous_s = self._departures[child, parent]
         returned_s = max(self._returned_s.get(relay, -math.inf) for relay in (child, parent))
         return max(seen_s - previous_s, now_s - seen_s) < _SUSPICION_S and returned_s < seen_s - _RECOVERY_S
 
@@ -202,7 +218,9 @@ class SurveyTable:
         gateways = {relay: via for relay, via in self.list_gateways(now_s).items() if relay in self.links}
         levels_db = {
             relay: {
-                peer: level_db for peer, level_db in self.links[relay].levels_db.items() if peer in gateways
+                peer: level_db
+                for peer, level_db in self.links[relay].levels_db.items()
+                if peer in gateways and not (self.links[peer].is_deaf or self.links[relay].is_deaf)
             }
             for relay in gateways
         }
@@ -214,7 +232,7 @@ class SurveyTable:
             for peer, level_db in levels_db[relay].items():
                 if level_db >= _ASSUMED_LINK_MIN_DB and self._has_short_survey(peer):
                     levels_db[peer].setdefault(relay, level_db - _ASSUMED_LINK_LOSS_DB)
-        sizes = self.estimate_cell_sizes(gateways)
+        sizes, silent_parents = self.estimate_cell_sizes(gateways), self.find_silent_parents(now_s)
         utilizations = {
             relay: utilization
             for relay in gateways
@@ -228,7 +246,9 @@ class SurveyTable:
             utilizations=utilizations,
             cells=number_handhelds(sizes),
             failed_links=frozenset(
-                frozenset(ends) for ends in self._departures if self._is_link_suspect(*ends, now_s)
+                frozenset(ends)
+                for ends in self._departures
+                if ends[1] in silent_parents or self._is_link_suspect(*ends, now_s)
             ),
         )
 

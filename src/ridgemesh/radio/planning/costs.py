@@ -48,7 +48,7 @@ class PlannerSettings:
 
     # A revision changes a parent or a frequency only for this gain for each handheld that it affects.
     parent_change_cost: float = 0.02
-    parent_change_lateness: float = 0.15  # For the noise of the measured traffic.
+    parent_change_lateness: float = 0.1  # For the noise of the measurements. More on a weak link.
     frequency_change_cost: float = 0.15
 
     # A tree's period is the shortest that keeps its relays within `period_utilization`. The lower limit

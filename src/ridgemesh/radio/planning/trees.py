@@ -151,7 +151,7 @@ class Forest:
             child.path_cost = link_cost + relay.path_cost + settings.depth_gain * link_cost_sum
             link_lateness = settings.link_lateness * link_cost + settings.depth_lateness * bool(relay.parent)
             if child.previous_parent not in (0, relay.address):
-                link_lateness += settings.parent_change_lateness
+                link_lateness += settings.parent_change_lateness * link_cost / settings.hop_cost
                 cost += settings.parent_change_cost * (child.subtree_handheld_count + IDLE_HANDHELD_COUNT)
             cost += self._compute_subtree_cost(
                 child, path_lateness + link_lateness, link_cost_sum + link_cost

@@ -23,6 +23,7 @@ class Discovery:
         self._survey_end_s = now_s + COMPLETE_SURVEY_S
         self._announcement_s = self._interval_s = self._scan_s = math.inf
         self._scan_count = 0  # Of those that remain.
+        self._scan_index = self._frequency_mask = 0
 
     def start_announcements(self, now_s: float) -> None:
         """Call this when the cell opens, or changes its frequency."""
@@ -34,7 +35,20 @@ class Discovery:
         if now_s < self._survey_end_s:
             pass_count = _SCAN_PASS_COUNT if is_district_new else _IDLE_PASS_COUNT
             self._scan_count = pass_count * self._station.context.parameters.frequency_count
-            self._scan_s = now_s + _SCAN_INTERVAL_S
+            self._schedule_scan(_SCAN_INTERVAL_S, now_s)
+
+    def request_scan(self, frequency_mask: int, interval_s: float, now_s: float) -> None:
+        """Add a scan about `interval_s` from now, unless one is pending.
+
+        It visits a frequency of `frequency_mask`, or any if that is 0.
+        """
+        if not self._scan_count:
+            self._scan_count, self._frequency_mask = 1, frequency_mask
+            self._schedule_scan(interval_s, now_s)
+
+    def _schedule_scan(self, interval_s: float, now_s: float) -> None:
+        """Neighbors that scan at the same time do not hear each other."""
+        self._scan_s = now_s + self._station.context.draw_delay_s(0.5 * interval_s, 1.5 * interval_s)
 
     def send_announcement(self, frequency: int, limit_s: float, now_s: float) -> bytes | None:
         """Announce the home `frequency` on frequency 0, if that is due and ends before `limit_s`."""
@@ -58,7 +72,10 @@ class Discovery:
         is_allowed = self._scan_count > (0 if is_idle else _IDLE_PASS_COUNT * frequency_count)
         if not is_allowed or now_s < self._scan_s or duration_s < _SCAN_MIN_S:
             return None
-        self._scan_count, self._scan_s = self._scan_count - 1, now_s + _SCAN_INTERVAL_S
-        offset = 1 + self._scan_count % (frequency_count - 1)
-        station.modem.change_frequency((frequency + offset) % frequency_count, now_s)
+        self._scan_count -= 1
+        self._schedule_scan(_SCAN_INTERVAL_S, now_s)
+        others = [other for other in range(frequency_count) if other != frequency]
+        others = [other for other in others if self._frequency_mask >> other & 1] or others
+        self._scan_index = (self._scan_index + 1) % len(others)
+        station.modem.change_frequency(others[self._scan_index], now_s)
         return now_s + duration_s

@@ -40,6 +40,8 @@ _ROUTE_TIMEOUT_S = 120.0  # From a change of the parent until its route must be 
 # Until the search has lasted `_SELECTIVE_SEARCH_S`. A tree near its limit has a higher price.
 _JOIN_MARGIN_DB, _JOIN_PRICE_MAX = 5.0, 2.5
 _SELECTIVE_SEARCH_S = 40.0
+_SILENCE_S, _TEST_SCAN_INTERVAL_S, _DEAF_SCAN_INTERVAL_S = 60.0, 6.0, 40.0
+_DEAF_PRICE = 30.0
 _UNPLANNED_PERIOD_S = 15.0  # Until the first poll states the period.
 _UNPLANNED_PATH_COST = 1.0
 # A modem is too slow for slots if none of its first frames has ended within this time of the expected end.
@@ -60,6 +62,8 @@ class RelayCellAccess(SwitchingAccess):
         self._rejoin_s = now_s
         self._restart_s = self._uplink_timeout_s = math.inf
         self._frame_end_s = self._earliest_change_s = self._uplink_heard_s = -math.inf
+        self._received_s = math.inf  # Of the last scheduled frame.
+        self.is_deaf = False
         self._heard_frequency_mask = 0  # Bit i is set if another relay has stated home frequency i.
         self._untimely_frame_count = 0  # -1 once a frame has ended on time.
 
@@ -200,6 +204,7 @@ class RelayCellAccess(SwitchingAccess):
             self._station.load.apply_plan(plan, self._schedule.cell_overhead_s, now_s)
         if self._mode is not AccessMode.CELL or plan.frequency != self._schedule.frequency:
             self._schedule.discovery.start_announcements(now_s)
+            self._received_s, self.is_deaf = now_s, False
         if plan.is_standby and not self.is_in_cell:
             self._schedule.discovery.start_survey(self._mode is AccessMode.CONTENTION, now_s)
         if (held := self.plan) and held.is_standby:
@@ -314,6 +319,8 @@ class RelayCellAccess(SwitchingAccess):
         router, visitor = self._station.router, self._schedule.visitor
         if router.has_uplink:
             self._uplink_timeout_s = now_s + _UPLINK_TIMEOUT_S
+        if not visitor.parent:
+            self._check_receiver(now_s)
         if visitor.parent and router.has_own_uplink:  # It becomes a root, with its cell and its children.
             plan = self._get_due_plan() or RelayPlan(0, 0, self._schedule.frequency, _UNPLANNED_PERIOD_S)
             self._start_plan(plan, now_s, now_s)
@@ -327,13 +334,28 @@ class RelayCellAccess(SwitchingAccess):
             return self._schedule.handle_timer(now_s)
         return None
 
+    def _check_receiver(self, now_s: float) -> None:
+        """A root that cannot receive would otherwise be the cheapest cell, since it has no load.
+
+        Scans tell it from an idle one, which hears other cells.
+        """
+        is_silent = now_s > self._received_s + _SILENCE_S
+        self.is_deaf = is_silent and self._station.router.neighbors.receives_nothing(now_s)
+        self._station.load.parent_price = _DEAF_PRICE * self.is_deaf
+        if is_silent:
+            interval_s = (
+                _DEAF_SCAN_INTERVAL_S if now_s > self._received_s + 3 * _SILENCE_S else _TEST_SCAN_INTERVAL_S
+            )
+            mask = self._heard_frequency_mask | (plan.neighbor_frequency_mask if (plan := self.plan) else 0)
+            self._schedule.discovery.request_scan(mask, interval_s, now_s)
+
     def _handle_frame_end(self, now_s: float) -> None:
         self._schedule.handle_frame_end(now_s)
 
     def _receive_scheduled_frame(
         self, frame: Frame, data: bytes, margin_db: float | None, now_s: float
     ) -> None:
-        header = frame.header
+        header, self._received_s, self.is_deaf = frame.header, now_s, False
         if isinstance(header, CellHeader | CellAnnouncement):
             if header.frequency >= self._parts.context.parameters.frequency_count:
                 return

@@ -45,6 +45,7 @@ class RelaySchedule:
         self._poller, self._cell = Poller(station, self._children), CellServer(station)
         self.visitor = Visitor(station)
         self.frequency = self._update_id = self._version = 0
+        self._planned_children: tuple[int, ...] = ()
         self._emergency_due_s = math.inf  # When a new emergency may interrupt the random access slots.
         self.has_started = self._is_aligned = False
         self._announcement: CellAnnouncement | None = None  # It precedes the next cell frame.
@@ -55,9 +56,11 @@ class RelaySchedule:
     def apply_plan(self, plan: RelayPlan, origin_s: float, now_s: float) -> None:
         """`origin_s` is the node's time at which the plan's first period started."""
         is_running = self.has_started and now_s < self._cell.sent_s + _LINK_LIFETIME_S
-        kept_children = {visit.child for visit in plan.children}
-        if plan.version == self._version:  # The relay has only found another parent, or its uplink.
-            kept_children = {child.address for child in self._children} - {plan.parent}
+        kept_children = {child.address for child in self._children} - {plan.parent}
+        planned_children = tuple(visit.child for visit in plan.children)
+        if plan.version != self._version:  # An adopted child stays, since the planner may not know of it yet.
+            kept_children -= set(self._planned_children) - set(planned_children)
+        self._planned_children = planned_children
         self._children.apply_plan(plan, kept_children if is_running else set(), origin_s, now_s)
         self.visitor.apply_plan(plan, is_running and plan.parent == self.visitor.parent, origin_s, now_s)
         self.frequency, self.has_started, self._announcement = plan.frequency, True, None
