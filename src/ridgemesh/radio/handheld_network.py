@@ -113,6 +113,10 @@ class HandheldNetwork(RadioNetwork):
         """Return whether a handheld's first announce must wait, because of the district's start."""
         return self._router.is_announce_deferred(now_s)
 
+    def handle_new_key(self, now_s: float) -> None:
+        if not self._router.parent:
+            self._router.solicitor.restart_soliciting(now_s)
+
     def restore_outsider_contact(self, contact_s: float) -> None:
         """Tell a handheld's router when it last wrote to an outsider before this start."""
         self._router.outsider_contact_s = contact_s

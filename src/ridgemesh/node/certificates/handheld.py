@@ -31,7 +31,8 @@ from ridgemesh.node.context import NodeContext
 from ridgemesh.node.handheld import HandheldNode
 from ridgemesh.radio.clock import compute_time_scale
 from ridgemesh.radio.fragments import get_whole_kind, split_fragment
-from ridgemesh.radio.wire.frame import extract_packets
+from ridgemesh.radio.wire.cell_headers import CellHeader, PollHeader
+from ridgemesh.radio.wire.frame import extract_packets, is_scheduled_frame, parse_frame
 from ridgemesh.radio.wire.proofs import parse_aggregate_proof
 
 LOOKUP_GAP_S = 10.0  # Between two lookups of one handheld.
@@ -65,12 +66,19 @@ class CertifiedHandheldNode(HandheldNode):
         self._forwarding_allowed_s = now_s  # Of another member's certificate.
         self._custody_neighbor = 0  # The handheld that this one has last heard about bundles.
         super().__init__(context, now_s)
+        self._key_epoch = self._boot_key_epoch = self.updater.membership.key_epoch
         self._fetch_members(partial(read_team_names, self.messenger.context), now_s)
         self._fetch_members(self._list_coordinators, now_s)
 
     def receive_radio_frame(self, frame: bytes, margin_db: float | None, now_s: float) -> None:
         self.updater.has_stranded_emergency = self.messenger.is_emergency_awaiting_uplink()
         super().receive_radio_frame(frame, margin_db, now_s)
+        may_lack_key = self.updater.has_stranded_emergency and self._key_epoch == self._boot_key_epoch
+        if may_lack_key and is_scheduled_frame(frame) and not self.radio.has_uplink:
+            with suppress(MalformedPacketError):  # A cell's beacons are rare, and it may have a newer key.
+                fields = parse_frame(frame)
+                if isinstance(fields.header, CellHeader | PollHeader):
+                    self._radio_updates.probe_neighbor(fields.sender, now_s)
         if self._lookups and now_s < self._overhearing_end_s:
             with suppress(MalformedPacketError, StorageError):
                 for packet in extract_packets(frame):
@@ -118,6 +126,9 @@ class CertifiedHandheldNode(HandheldNode):
 
     def handle_membership_change(self, now_s: float) -> None:
         super().handle_membership_change(now_s)
+        if self._key_epoch != self.updater.membership.key_epoch:
+            self._key_epoch = self.updater.membership.key_epoch
+            self.radio.handle_new_key(now_s)
         get_member = self.updater.roster.get_member
         for address in list(filter(get_member, self._lookups.keys() - {self._short_address})):
             del self._lookups[address]

@@ -114,7 +114,9 @@ class CertificateDistributor(RadioDistributor):
                 self._unknown_member, self._certificate_server, self._is_exchanging = sender, sender, True
                 return False
         is_useful = super()._receive_response(sender, message, now_s)
-        self._has_failed_grant = message.message_type == UpdateType.KEY_GRANT and not is_useful
+        is_grant = message.message_type == UpdateType.KEY_GRANT
+        self._has_failed_grant = is_grant and not is_useful
+        self._offer_offset = None if is_grant else self._offer_offset
         return is_useful
 
     def _is_behind(self, message: UpdateMessage) -> bool:

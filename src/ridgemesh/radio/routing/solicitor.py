@@ -8,6 +8,7 @@ from ridgemesh.radio.wire.routing_items import ANY_RELAY, NONCE_BYTES, Beacon, S
 
 NONCE_LIFETIME_S = 200.0  # The answer can wait for several beacons.
 
+_RESTART_ATTEMPT_COUNT = 4
 _BACKOFF_MIN_S = 4.0
 _BACKOFF_MAX_S = {Role.HANDHELD: 120.0, Role.RELAY: 30.0, Role.GATEWAY: 30.0}
 
@@ -25,6 +26,11 @@ class Solicitor:
     def start_soliciting(self, target: int, attempt_count: int, due_s: float) -> None:
         self._target, self._remaining_count = target, attempt_count
         self.due_s = min(self.due_s, max(due_s, self._allowed_s))
+
+    def restart_soliciting(self, now_s: float) -> None:
+        """Ask the last target again without a backoff, because it could not verify the earlier requests."""
+        self._backoff_s, self._allowed_s = _BACKOFF_MIN_S, now_s
+        self.start_soliciting(self._target, _RESTART_ATTEMPT_COUNT, now_s + self._context.draw_delay_s(0, 1))
 
     def defer_solicitation(self, now_s: float) -> None:
         """Wait for the answer to another node's solicitation."""
