@@ -16,13 +16,14 @@ from random import Random
 from statistics import quantiles
 
 import click
-from support.tracks import Walker, ignore_track_events
+from support.tracks import Walker
 
 from ridgemesh.crypto.roster import Role
 from ridgemesh.incident.search import photos
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, InboxMessage, Location
 from ridgemesh.messaging.store.messages import MessageStore
 from ridgemesh.messaging.store.tracks import list_received_points
+from ridgemesh.messaging.track_report import TrackReport
 from ridgemesh.node.config import NodeConfig
 from ridgemesh.testbed.scenario.generator import GeneratorOptions, apply_conditions, generate_scenario
 from ridgemesh.testbed.scenario.model import parse_scenario
@@ -86,16 +87,18 @@ def simulate_district(seed, interval_s, text_load, photo_count, should_check, **
     if requesters:
         scheduler.call_at(options.warmup, request_photos, coordinators, requesters, photo_id, photo)
 
-    def record_event(name, event):
+    def record_event(name, event, check_event=simulator.runner.recorder.record_message_event):
+        check_event(name, event)
         message = event.message
         if (
             name == coordinators[0].name
             and isinstance(message, InboxMessage)
-            and isinstance(message.content, Location)
+            and isinstance(message.content, TrackReport)
         ):
             fix_times_s[message.sender] = max(fix_times_s[message.sender], message.created_at_s)
 
-    ignore_track_events(simulator, record_event)
+    simulator.runner.recorder.allow_unscripted_messages()
+    simulator.runner.recorder.record_message_event = record_event
     for at_s in range(options.warmup, options.warmup + options.duration, SAMPLE_INTERVAL_S):
         scheduler.run_until(at_s)
         ages_s += (coordinators[0].get_utc_s() - time_s for time_s in fix_times_s.values())
@@ -136,7 +139,9 @@ def simulate_district(seed, interval_s, text_load, photo_count, should_check, **
         line += (
             f"; {missing_count} of {len(coordinators)} x {sum(len(w.fixes) for w in walkers)} fixes missing"
         )
-    return f"{line}; {len(report['violations'])} violations; {time.process_time():.0f} CPU s"
+    violations = (simulator.create_report() if should_check else report)["violations"]
+    line += f"; {len(violations)} violations" + "".join(f", first {first}" for first in violations[:1])
+    return f"{line}; {time.process_time():.0f} CPU s"
 
 
 @click.command(help=__doc__)

@@ -22,12 +22,11 @@ def create_team_member(short_address, public_key, role, call_sign):
 
 
 def create_search(seed=1, **options):
-    """The scenario has no event for these messages, so the checker gets none of them."""
     with patch("ridgemesh.testbed.scenario.district.create_member", create_team_member):
         simulation = create_simulation(
             seed, **{"coordinator_count": 2, "backbone": {"announces_per_s": 0}} | options
         )
-    simulation.runner.recorder.record_message_event = lambda name, event: None
+    simulation.runner.recorder.allow_unscripted_messages()
     return simulation
 
 

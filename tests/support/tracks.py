@@ -5,20 +5,9 @@ from types import SimpleNamespace
 
 from ridgemesh.daemon.api.mailbox import Mailbox
 from ridgemesh.daemon.position_reports import PositionReporter
-from ridgemesh.messaging.model import Location, TypedPayload
-from ridgemesh.messaging.track_report import FIX_ERROR_M_MAX, TrackFix, TrackReport
-
-
-def ignore_track_events(simulator, handle_event=lambda name, event: None):
-    """The scenario has no event for a track report or a photo, so the checker would report a forgery."""
-    recorder = simulator.runner.recorder
-    record_event = recorder.record_message_event
-
-    def route_event(name, event):
-        is_unlisted = isinstance(event.message.content, TrackReport | TypedPayload)
-        (handle_event if is_unlisted else record_event)(name, event)
-
-    recorder.record_message_event = route_event
+from ridgemesh.messaging.model import Location
+from ridgemesh.messaging.track_report import TrackFix
+from ridgemesh.testbed.checker.unscripted import is_same_fix
 
 
 def locate_walker(time_s):
@@ -31,6 +20,7 @@ class Walker:
     def __init__(self, simulator, host, interval_s, locate=locate_walker, recipient="command", delay_s=0):
         self.fixes, self.has_fix, self.address = [], True, host.address
         self._scheduler, self._host, self._locate = simulator.scheduler, host, locate
+        self._checker = simulator.runner.recorder.allow_unscripted_messages()
         self._settings, self._node = (recipient, interval_s), None
         self._scheduler.call_at(self._scheduler.now_s + delay_s, self._offer_fix, None)
 
@@ -45,13 +35,8 @@ class Walker:
     def list_missing_fixes(self, points):
         """Return the fixes that `points` lack, or have with a greater error than is stated."""
         points = {point.time_s: point for point in points}
-
-        def is_present(fix):
-            point = points.get(fix.time_s)
-            east = point and (point.lon - fix.lon) * math.cos(math.radians(fix.lat))
-            return point and 111_200 * math.hypot(point.lat - fix.lat, east) <= FIX_ERROR_M_MAX
-
-        return [fix for fix in self.fixes if not is_present(fix)]
+        pairs = ((fix, points.get(fix.time_s)) for fix in self.fixes)
+        return [fix for fix, point in pairs if not (point and is_same_fix(fix, point.lat, point.lon))]
 
     def _offer_fix(self, time_s):
         host = self._host
@@ -63,6 +48,7 @@ class Walker:
             self._node, self._reporter = host.node, self._create_reporter(host.node)
         location = self._locate(time_s)
         self.fixes.append(TrackFix(time_s, location.lat, location.lon))
+        self._checker.record_fix(host.name, self.fixes[-1])
         self._reporter.offer_fix(location, time_s, time_s, is_fix_current=True)
 
     def _create_reporter(self, node):

@@ -17,6 +17,7 @@ from ridgemesh.testbed.checker.boundary import BoundaryChecker
 from ridgemesh.testbed.checker.context import CheckContext
 from ridgemesh.testbed.checker.messages import Mailboxes, MessageChecker, get_shown_id, is_same_content
 from ridgemesh.testbed.checker.state import StateChecker
+from ridgemesh.testbed.checker.unscripted import UnscriptedMessageChecker
 from ridgemesh.testbed.report.airtime import RadioTimeCounter
 from ridgemesh.testbed.report.critical_path import MessagePath, PathFinder
 from ridgemesh.testbed.report.sightings import SightingLog
@@ -48,6 +49,7 @@ class Recorder:
         self.utc_origin_s = SIMULATED_UTC_ORIGIN_S
         self._context = CheckContext(scenario, district, scheduler, self.record_violation)
         self.messages = MessageChecker(self._context)
+        self.unscripted: UnscriptedMessageChecker | None = None
         self._sightings = SightingLog(scenario, district.short_addresses)
         self.boundary = BoundaryChecker(
             self._context, self._sightings.record_uplink_arrival if scenario.has_breakdown else None
@@ -69,6 +71,11 @@ class Recorder:
         self._early_events: defaultdict[bytes, list[Callable[[], None]]] = defaultdict(list)
         self._unmatched_shown: dict[bytes, tuple[str, str | dict[str, float]]] = {}
         self._backbone_counts_since_boot: dict[str, dict[str, int]] = {}
+
+    def allow_unscripted_messages(self) -> UnscriptedMessageChecker:
+        """Judge a message that no event has submitted by its sender's outbox. It is otherwise a violation."""
+        self.unscripted = self.unscripted or UnscriptedMessageChecker(self._context)
+        return self.unscripted
 
     def record_submission(self, event: SendEvent, message_id: bytes, notice_id: bytes | None = None) -> None:
         """Record an accepted message. Only an SOS has a `notice_id`."""
@@ -99,6 +106,8 @@ class Recorder:
 
     def record_message_event(self, name: str, event: MessageEvent) -> None:
         message = event.message
+        if self.unscripted:
+            self.unscripted.record_event(name, event)
         if isinstance(message, InboxMessage):
             value = message.content.text if isinstance(message.content, Notice) else message.content
             content = value if isinstance(value, str) else asdict(value)
@@ -239,6 +248,9 @@ class Recorder:
     def check_deadlines(self) -> None:
         self.messages.check_deadlines()
         self.boundary.check_deadlines()
+        if self.unscripted:
+            for message_id in self.unscripted.check_messages(set(self.messages.records)):
+                self._unmatched_shown.pop(message_id, None)
         for message_id, (name, content) in self._unmatched_shown.items():
             # A sender that loses power between its commit and its answer sends a message counted as skipped.
             if not any(

@@ -2,7 +2,7 @@
 
 import pytest
 from support.simulation import create_chain, create_simulation
-from support.tracks import Walker, ignore_track_events
+from support.tracks import Walker
 
 from ridgemesh.incident.track_index import TrackIndex
 from ridgemesh.messaging.store.positions import list_newest_positions, list_track
@@ -15,8 +15,8 @@ pytestmark = pytest.mark.slow
 @pytest.fixture
 def simulation():
     simulation = create_simulation(handheld_count=1, coordinator_count=2, backbone={"announces_per_s": 0})
-    ignore_track_events(simulation)
-    return simulation
+    yield simulation
+    simulation.assert_promises_kept()
 
 
 def set_link(simulation, is_present):
@@ -41,7 +41,6 @@ def test_one_proof_covers_half_an_hour_and_every_coordinator_has_every_fix(simul
         assert len(coordinator.store.list_inbox()) == 12
         assert list_newest_positions(coordinator.store)[0].fixed_at_s == walker.fixes[-1].time_s
         assert len(list_track(coordinator.store, walker.address)) == 111
-    simulation.assert_promises_kept()
 
 
 def test_hours_out_of_range_and_a_power_loss_lose_no_fix_and_the_newest_arrives_first(simulation):

@@ -82,8 +82,10 @@ class Simulator:
         self.runner.request_statuses()
         for name, host in self.hosts.items():
             if host.database:
-                mailboxes = summarize_mailboxes(*list_mailboxes(MessageStore(host.database)))
-                self.runner.recorder.record_mailboxes(name, mailboxes)
+                mailboxes, recorder = list_mailboxes(MessageStore(host.database)), self.runner.recorder
+                recorder.record_mailboxes(name, summarize_mailboxes(*mailboxes))
+                if recorder.unscripted:
+                    recorder.unscripted.record_mailboxes(name, *mailboxes)
         return self.runner.finish_run() | ({"plan": PLAN_NOTE} if self.scenario.has_given_plan else {})
 
     def start_node(self, name: str) -> None:
