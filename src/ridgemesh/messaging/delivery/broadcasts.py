@@ -6,7 +6,7 @@ shows the message once, and one proof answers either.
 
 import math
 import struct
-from collections import OrderedDict
+from collections import Counter, OrderedDict, deque
 from collections.abc import Callable, Sequence
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -34,11 +34,20 @@ from ridgemesh.messaging.delivery.records import (
     Record,
     encode_canonical_message,
     encode_record,
+    parse_message_record,
     parse_record,
 )
 from ridgemesh.messaging.delivery.repairs import REPAIR_INTERVAL_S
 from ridgemesh.messaging.delivery.replies import create_record_packet
-from ridgemesh.messaging.model import GROUP_NOTICE_KINDS, Notice, NoticeKind, OutboxMessage, PendingReason
+from ridgemesh.messaging.model import (
+    GROUP_NOTICE_KINDS,
+    Notice,
+    NoticeKind,
+    OutboxMessage,
+    PayloadType,
+    PendingReason,
+    TypedPayload,
+)
 from ridgemesh.messaging.store.notices import list_received_copies
 from ridgemesh.messaging.versioned.alert_notices import UPDATE_KINDS
 from ridgemesh.radio.broadcast import (
@@ -60,6 +69,12 @@ _REPEAT_INTERVAL_GROWTH = 2
 _UNVERIFIED_COUNT_MAX = 16
 _SIGNATURE_DOMAIN = b"ridgemesh broadcast 1"
 _HEADER = struct.Struct(">HH")  # sender, proof window in seconds
+_HAS_RECIPIENTS = 0x8000  # In the proof window. A count and that many short addresses then follow the header.
+# From this many recipients of the same records on, a broadcast takes less airtime between relays.
+_LISTED_COUNT_MIN = 4
+_LISTED_WINDOW_S = 80
+_LISTED_BURST_COUNT = 6  # In `_COPYING_TIME_S`. The outbox paces unicast, but no broadcast.
+_COPYING_TIME_S = 90.0  # A new broadcast cancels the copies that a relay still owes of one this recent.
 _PROOF_WINDOW_BASE_S = 120.0  # A small group may be in one cell.
 _PROOF_INTERVAL_S = 3.0
 _PROOF_RANGE = (0.07, 1.0)  # The start of the window is left to the broadcast's first copies.
@@ -128,6 +143,8 @@ class Broadcaster:
         self._repetitions: dict[Broadcast, _Repetition] = {}
         self._held_proofs: list[_HeldProof] = []  # After a restart, unicast repair replaces these.
         self._accepted_payload = b""
+        self._group_message_sent_s = -math.inf
+        self._listed_times_s = deque([-math.inf] * _LISTED_BURST_COUNT, _LISTED_BURST_COUNT)
         self.unverified_payloads: OrderedDict[bytes, None] = OrderedDict()  # A roster update may verify them.
 
     def create_broadcast(
@@ -151,6 +168,29 @@ class Broadcaster:
             return None
         packet = Packet(PacketKind.GROUP, context.short_address, UPLINK_ADDRESS, payload)
         return Broadcast(packet, window_s, frozenset(member.address for member in handhelds), group_key)
+
+    def create_listed_broadcast(
+        self, members: Sequence[Member], record: MessageRecord, now_s: float
+    ) -> Broadcast | None:
+        """Return a broadcast of versioned records to those `members` that share a roster team, if it pays."""
+        context = self._context
+        group_key = context.group_keys.get_confidential_group_key() if context.group_keys else None
+        ((team, _),) = Counter(member.team for member in members).most_common(1)
+        listed = [
+            member for member in members if team and member.team == team and member.role is Role.HANDHELD
+        ]
+        if group_key is None or not _LISTED_COUNT_MIN <= len(listed) < 256:
+            return None
+        if now_s < max(self._group_message_sent_s, self._listed_times_s[0]) + _COPYING_TIME_S:
+            return None
+        addresses = [member.short_address for member in listed]
+        envelope = self._create_envelope(record, _LISTED_WINDOW_S, group_key, addresses)
+        payload = encode_broadcast_header(addresses[0]) + envelope
+        if len(payload) > BROADCAST_BYTES_MAX:
+            return None
+        packet = Packet(PacketKind.GROUP, context.short_address, UPLINK_ADDRESS, payload)
+        self._listed_times_s.append(now_s)
+        return Broadcast(packet, _LISTED_WINDOW_S, frozenset(member.address for member in listed), group_key)
 
     def send_nearby(self, record: MessageRecord, now_s: float) -> bool:
         """Send an SOS or its end to the handhelds in range, which return no proof.
@@ -181,13 +221,20 @@ class Broadcaster:
         )
         return context.network.send_packet(packet, now_s)
 
-    def _create_envelope(self, record: Record, window_s: int, group_key: bytes) -> bytes:
-        body = _HEADER.pack(self._context.short_address, window_s) + encode_record(record)
+    def _create_envelope(
+        self, record: Record, window_s: int, group_key: bytes, recipients: Sequence[int] = ()
+    ) -> bytes:
+        body = _HEADER.pack(self._context.short_address, window_s | _HAS_RECIPIENTS * bool(recipients))
+        if recipients:
+            body += struct.pack(f">B{len(recipients)}H", len(recipients), *recipients)
+        body += encode_record(record)
         return encrypt_group_envelope(group_key, body + self._context.identity.sign(_SIGNATURE_DOMAIN + body))
 
     def record_copies(self, broadcast: Broadcast, messages: Sequence[OutboxMessage], sent_s: float) -> None:
         """Repeat `broadcast`, first sent at `sent_s`, while many of its `messages` have no proof."""
         repetition = self._repetitions.setdefault(broadcast, _Repetition(sent_s + REPEAT_INTERVAL_S, sent_s))
+        if any(isinstance(message.content, Notice) for message in messages):
+            self._group_message_sent_s = max(self._group_message_sent_s, sent_s)
         repetition.message_ids += [
             message.message_id for message in messages if message.recipient in broadcast.recipients
         ]
@@ -207,6 +254,10 @@ class Broadcaster:
         insert_bounded(self.unverified_payloads, payload, None, _UNVERIFIED_COUNT_MAX)
         sender, window_s, plaintext = self._verify_payload(payload)
         del self.unverified_payloads[payload]
+        if window_s & _HAS_RECIPIENTS:
+            self._accept_listed_record(sender, window_s - _HAS_RECIPIENTS, plaintext, now_s)
+            self._accepted_payload = payload
+            return
         record = parse_record(plaintext)
         if not isinstance(record, MessageRecord):
             self._accepted_payload = payload
@@ -229,19 +280,39 @@ class Broadcaster:
             accept_record(context, message_id, sender.address, record, Label.DELAYED)
             self._handle_repetition(notice, now_s)
         elif accept_record(context, message_id, sender.address, record, Label.PROMPT, False, is_from_command):
-            proof = self._signer.create_shortest_proof(sender, message_id)
-            # The proof is held for minutes, in which the author's shift may end.
-            destination = COMMAND_ADDRESS if is_from_command else sender.short_address
-            packet = Packet(PacketKind.PROOF, context.short_address, destination, proof)
-            key_ages = KeyAges(context)
-            if status := create_order_status(context, message_id, key_ages):
-                packet = create_record_packet(context, sender, status, False)
-            if not (status and key_ages.find_author_to_query(message_id)):  # The repair starts that query.
-                due_s = now_s + _compute_delay_s(message_id, window_s * context.network.answer_window_share)
-                self._held_proofs.append(_HeldProof(due_s, packet, (sender, message_id) if status else None))
-                self._update_timer()
+            self._hold_proof(sender, message_id, window_s, now_s)
         self._accepted_payload = payload
         self._handle_notice(notice, now_s)
+
+    def _accept_listed_record(self, sender: Member, window_s: int, data: bytes, now_s: float) -> None:
+        """`data` has the recipients, and a record that must hold a coordinator's versioned records."""
+        context, end = self._context, 1 + 2 * data[0]
+        if context.short_address.to_bytes(2) not in (data[i : i + 2] for i in range(1, end, 2)):
+            return
+        record = parse_message_record(data[end:])
+        is_records = (
+            isinstance(record.content, TypedPayload) and record.content.payload_type == PayloadType.RECORDS
+        )
+        if sender.role is not Role.COORDINATOR or not is_records:
+            raise MalformedPacketError(f"broadcast from {sender.call_sign!r} has no coordinator's records")
+        key = context.get_pairwise_keys(sender.address).receive_key
+        message_id = compute_message_id(key, encode_canonical_message(record))
+        if accept_record(context, message_id, sender.address, record, Label.PROMPT, is_from_command=True):
+            self._hold_proof(sender, message_id, window_s, now_s)
+
+    def _hold_proof(self, sender: Member, message_id: bytes, window_s: int, now_s: float) -> None:
+        context = self._context
+        proof = self._signer.create_shortest_proof(sender, message_id)
+        # The proof is held for minutes, in which the author's shift may end.
+        destination = COMMAND_ADDRESS if sender.role is Role.COORDINATOR else sender.short_address
+        packet = Packet(PacketKind.PROOF, context.short_address, destination, proof)
+        key_ages = KeyAges(context)
+        if status := create_order_status(context, message_id, key_ages):
+            packet = create_record_packet(context, sender, status, False)
+        if not (status and key_ages.find_author_to_query(message_id)):  # The repair starts that query.
+            due_s = now_s + _compute_delay_s(message_id, window_s * context.network.answer_window_share)
+            self._held_proofs.append(_HeldProof(due_s, packet, (sender, message_id) if status else None))
+            self._update_timer()
 
     def receive_presence_query(self, payload: bytes, now_s: float) -> None:
         """Answer at once if a handheld's broadcast `payload` is a query for this coordinator.

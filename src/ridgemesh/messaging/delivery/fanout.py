@@ -10,14 +10,21 @@ from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from typing import NamedTuple
 
-from ridgemesh.core.errors import StorageError
+from ridgemesh.core.errors import InputError, StorageError
 from ridgemesh.crypto.roster import Member
 from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.delivery.broadcasts import Broadcast, Broadcaster
 from ridgemesh.messaging.delivery.member_sender import MemberSender
 from ridgemesh.messaging.delivery.outbox import STORAGE_RETRY_S, Outbox
 from ridgemesh.messaging.delivery.records import MessageRecord, parse_message_record
-from ridgemesh.messaging.model import COMMAND_RECIPIENT, Notice, NoticeKind, OutboxMessage, get_request_hash
+from ridgemesh.messaging.model import (
+    COMMAND_RECIPIENT,
+    Notice,
+    NoticeKind,
+    OutboxMessage,
+    TypedPayload,
+    get_request_hash,
+)
 from ridgemesh.messaging.sharing import is_group_shared
 from ridgemesh.messaging.store.fanouts import StoredFanout, add_fanout, delete_fanout, list_fanouts
 
@@ -111,6 +118,34 @@ class NoticeFanout:
         self._schedule_entries(submission, messages, plaintext)
         self._restart_timer(now_s)
 
+    def send_records(
+        self,
+        members: Sequence[Member],
+        payload: TypedPayload,
+        expiry_s: float,
+        now_s: float,
+        delay_s: float = 0,
+    ) -> bool:
+        """Send versioned records as `command`, and return whether they were broadcast.
+
+        With `delay_s`, the copies start that much later, and are never broadcast.
+        """
+        if self._context.is_own_device_revoked():
+            raise InputError("this device is revoked, so nobody would receive the records")
+        record = self._members.records.create_record(payload, False)
+        submission = self._create_submission(
+            record, [member.address for member in members], expiry_s, True, now_s
+        )
+        messages, plaintext = self._save_entries(submission, len(members), None)
+        saved_record = parse_message_record(plaintext)
+        broadcast = (
+            None if delay_s else self._broadcasts.create_listed_broadcast(members, saved_record, now_s)
+        )
+        if broadcast and self._context.offer_packet(broadcast.packet, now_s):
+            submission = submission._replace(broadcast=broadcast)
+        self._schedule_entries(submission, messages, plaintext, delay_s)
+        return submission.broadcast is not None
+
     def save_next_batch(self, now_s: float) -> bool:
         """Return False if no batch remains, or if it cannot be saved, in which case the timer retries."""
         if not self._submissions:
@@ -170,7 +205,6 @@ class NoticeFanout:
             is_shared=is_shared,
             request_hash=get_request_hash(idempotency_key),
         )
-        notice_id = _get_notice(record).notice_id
         with store.open_transaction():
             message = store.add_outbox_message(
                 encoded, first_recipient, created_at_s + expiry_s, record.is_emergency, idempotency_key
@@ -179,20 +213,22 @@ class NoticeFanout:
             if log := self._context.incident_log:
                 log.append_submission([copy for copy in messages if copy.is_shared], encoded.plaintext)
             if submission.is_stored:
-                delete_fanout(store, notice_id)
+                delete_fanout(store, _get_notice(record).notice_id)
             if remainder:
                 times_s = created_at_s, expiry_s, submission.clock_offset_s
-                add_fanout(store, notice_id, StoredFanout(encoded.plaintext, remainder, *times_s))
+                add_fanout(
+                    store, _get_notice(record).notice_id, StoredFanout(encoded.plaintext, remainder, *times_s)
+                )
         return messages, encoded.plaintext
 
     def _schedule_entries(
-        self, submission: _Submission, messages: list[OutboxMessage], plaintext: bytes
+        self, submission: _Submission, messages: list[OutboxMessage], plaintext: bytes, delay_s: float = 0
     ) -> None:
         """Pass the saved `messages` to the outbox, and queue the rest of `submission`."""
         if broadcast := submission.broadcast:
             self._broadcasts.record_copies(broadcast, messages, submission.start_s)
         for message in messages:
-            delay_s = broadcast.get_repair_delay_s(message) if broadcast else 0.0
+            delay_s = broadcast.get_repair_delay_s(message) if broadcast else delay_s
             transfer = self._members.create_transfer(message, plaintext)
             self._outbox.add_message(message, transfer, submission.expiry_s, submission.start_s, delay_s)
         if remainder := submission.recipients[len(messages) :]:
