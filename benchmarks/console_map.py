@@ -13,7 +13,7 @@ import subprocess
 import sys
 import tempfile
 import time
-from contextlib import closing
+from contextlib import closing, contextmanager
 from itertools import count
 from pathlib import Path
 from random import Random
@@ -33,6 +33,7 @@ from ridgemesh.node.directory import load_node
 from ridgemesh.node.layout import NodeLayout
 
 MEASURED_S = 60
+CACHE_DELAY_S = 65  # A node saves its index of tracks every 60 s.
 REPEAT_COUNT = 5
 WALK_COUNT = 50  # Members share the shapes of their walks, because encoding would take minutes.
 SCREENS = {
@@ -149,14 +150,34 @@ def open_screen(browser, url, name, *conditions):
     return page, durations_s
 
 
+def list_map_conditions(has_tracks):
+    return [f"document.querySelector('{SCREENS['map']}')", *[HAS_ALL_TRACKS] * has_tracks]
+
+
+def open_first_map(browser, client, has_tracks, label):
+    page, durations_s = open_screen(
+        browser, client.list_console_urls()[0], "map", *list_map_conditions(has_tracks)
+    )
+    click.echo(f"first map {label}: {' s, all tracks '.join(f'{d:.2f}' for d in durations_s)} s")
+    return page
+
+
+@contextmanager
+def start_loaded_node(layout, rate_per_s):
+    arguments = [sys.executable, __file__, "--node", layout.directory, "--rate", rate_per_s]
+    with start_process(arguments, stderr=subprocess.DEVNULL) as process:
+        client = SearchClient(layout.directory)
+        wait_until(
+            lambda: client.is_running() and not client.get_status()["daemon"]["is_checking_database"], 600
+        )
+        yield process, client
+
+
 def measure_node(process, client, has_tracks, has_search, screenshot_path):
     url, idle_share = client.list_console_urls()[0], measure_core_share(process, time.sleep)
-    map_conditions = [f"document.querySelector('{SCREENS['map']}')", *[HAS_ALL_TRACKS] * has_tracks]
+    map_conditions = list_map_conditions(has_tracks)
     with launch_chromium() as browser:
-        page, durations_s = open_screen(browser, url, "map", *map_conditions)
-        click.echo(
-            f"first map after the node's start: {' s, all tracks '.join(f'{d:.2f}' for d in durations_s)} s"
-        )
+        page = open_first_map(browser, client, has_tracks, "after a restart")
         share = measure_core_share(process, lambda duration_s: page.wait_for_timeout(1000 * duration_s))
         click.echo(f"open map: {share - idle_share:.1%} of a core, beside {idle_share:.1%} without it")
         if screenshot_path:
@@ -198,16 +219,12 @@ def main(member_count, hours, rate_per_s, has_search, screenshot_path, directory
         fill_store(
             layout, provision_coordinator(layout.directory, member_count, hub_address, random), hours, random
         )
-        with start_process(
-            [sys.executable, __file__, "--node", layout.directory, "--rate", rate_per_s],
-            stderr=subprocess.DEVNULL,
-        ) as process:
-            client = SearchClient(layout.directory)
-            wait_until(
-                lambda: client.is_running() and not client.get_status()["daemon"]["is_checking_database"], 600
-            )
+        with start_loaded_node(layout, rate_per_s) as (_, client), launch_chromium() as browser:
             if has_search:
                 add_search(client, member_count)
+            open_first_map(browser, client, hours > 0, "that this node has ever shown").close()
+            time.sleep(CACHE_DELAY_S)
+        with start_loaded_node(layout, rate_per_s) as (process, client):
             measure_node(process, client, hours > 0, has_search, screenshot_path)
 
 

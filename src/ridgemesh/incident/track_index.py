@@ -3,9 +3,12 @@
 from array import array
 from bisect import bisect_right
 from collections import defaultdict
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable
 from itertools import chain, takewhile
+from operator import sub
 from typing import NamedTuple
+
+import msgspec
 
 from ridgemesh.messaging.store import tracks
 from ridgemesh.messaging.store.messages import MessageStore
@@ -14,10 +17,10 @@ from ridgemesh.messaging.track_lines import GAP_S, TrackClock
 from ridgemesh.messaging.track_report import FIX_INTERVAL_S, TrackFix
 
 HOUR_S = 3600
-RETENTION_S = 72 * HOUR_S
+RETENTION_S = 7 * 24 * HOUR_S
 UNITS_PER_DEGREE = 100_000
 
-_ROW_COUNT_PER_STEP = 1000
+_ROW_COUNT_PER_STEP = 200
 
 
 class TrackChunk(NamedTuple):
@@ -27,15 +30,19 @@ class TrackChunk(NamedTuple):
     start_s: int
     version: int
     values: "array[int]"  # For each fix: the seconds from `start_s`, and its latitude and longitude in units.
+    lines_json: bytes = b"[]"  # As `GET /tracks` returns them. A day of 600 tracks takes 0.5 s to encode.
 
-    def generate_lines(self) -> Iterator["array[int]"]:
-        """Yield the `values` of each part between two gaps that has more than one fix."""
-        times_s, start = self.values[::3], 0
-        for index in range(1, len(times_s) + 1):
-            if index == len(times_s) or times_s[index] - times_s[index - 1] > GAP_S:
-                if index - start > 1:
-                    yield self.values[3 * start : 3 * index]
-                start = index
+
+def _encode_lines(values: "array[int]") -> bytes:
+    """A line is a part between two gaps that has more than one fix, as differences of each axis."""
+    times_s, start, lines = values[::3], 0, []
+    for index in range(1, len(times_s) + 1):
+        if index == len(times_s) or times_s[index] - times_s[index - 1] > GAP_S:
+            if index - start > 1:
+                axes = (values[3 * start + offset : 3 * index : 3] for offset in (1, 2))
+                lines.append([[axis[0], *map(sub, axis[1:], axis)] for axis in axes])
+            start = index
+    return msgspec.json.encode(lines)
 
 
 class TrackIndex:
@@ -51,6 +58,15 @@ class TrackIndex:
         self._decoded: dict[bytes, tuple[int, list[float]]] = {}
         self._newest_row_id = self._unread_row_id = tracks.get_last_inbox_row_id(store)
         self._own_since_s = self._pruned_at_s = 0.0
+
+    @property
+    def newest_row_id(self) -> int:
+        return self._newest_row_id
+
+    def restore_chunks(self, row_id: int, chunks: list[TrackChunk]) -> None:
+        """Start from `chunks`, which are in order of version and have the inbox up to `row_id`."""
+        self._chunks = {(chunk.address, chunk.start_s): chunk for chunk in chunks}
+        self.version, self._newest_row_id, self._unread_row_id = len(chunks), row_id, 0
 
     def read_rows(self, utc_s: float) -> bool:
         """Index a bounded number of rows, and return whether any remain."""
@@ -120,7 +136,8 @@ class TrackIndex:
             if 3 * len(rows) > len(values):
                 self.version += 1
                 self._chunks.pop(key, None)
-                self._chunks[key] = TrackChunk(*key, self.version, array("i", chain(*sorted(rows.values()))))
+                values = array("i", chain(*sorted(rows.values())))
+                self._chunks[key] = TrackChunk(*key, self.version, values, _encode_lines(values))
 
 
 def _is_repeated(time_s: float, size_bytes: int, decoded_bytes: int, decoded_times_s: list[float]) -> bool:

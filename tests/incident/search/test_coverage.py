@@ -51,7 +51,8 @@ def test_period_width_and_new_fixes_change_the_result_of_one_meter():
     assert shares == pytest.approx([0.1, 0.2, 0.1, 0.4], abs=0.004)
 
 
-def test_interrupted_measurement_gives_no_partial_result_and_continues():
+def test_interrupted_measurement_gives_no_partial_result_and_continues(monkeypatch):
+    monkeypatch.setattr("ridgemesh.incident.search.coverage._CHUNK_COUNT_PER_STEP", 1)
     meter, chunks = CoverageMeter(), [create_pass(1, 100), create_pass(2, 300)]
     assert meter.measure_segments([AREA], chunks, 0, iter([False, False, True]).__next__) == {}
     result = meter.measure_segments([AREA], chunks, 0, iter([False, True]).__next__)["A"]

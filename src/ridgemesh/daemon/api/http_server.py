@@ -1,9 +1,10 @@
 """The node's HTTP server: routing, authentication and error responses."""
 
+import asyncio
 import hmac
 import logging
 import re
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Coroutine
 from http import HTTPStatus
 from typing import Any
 
@@ -77,6 +78,7 @@ class HttpServer(BoundedServer):
     ) -> None:
         super().__init__()
         self._register_deferred_routes = register_deferred_routes
+        self._tasks: list[asyncio.Task[None]] = []
         self._token = token.encode()
         self._metrics_token = derive_metrics_token(token).encode()
         self.before_request(self._authenticate_request)
@@ -107,6 +109,16 @@ class HttpServer(BoundedServer):
         """Register each of `routes`: a method, a path after `API_PREFIX` and a handler."""
         for method, path, handler in routes:
             self.route(API_PREFIX + path, [method])(handler)
+
+    def start_background_task(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
+        """Run `coroutine` until it ends, or until the server stops and the node's storage closes."""
+        self._tasks.append(asyncio.create_task(coroutine))
+        return self._tasks[-1]
+
+    def stop_listening(self) -> None:
+        super().stop_listening()
+        for task in self._tasks:
+            task.cancel()
 
     def find_route(self, req: Request) -> Any:
         if self._register_deferred_routes and super().find_route(req)[0] == HTTPStatus.NOT_FOUND:

@@ -21,7 +21,8 @@ def register_search_routes(
     read_accountability: Callable[[], Accountability],
 ) -> None:
     uploads = Uploads(server)
-    ShapeApi(server, mailbox, TrackApi(server, mailbox.messenger.context), uploads)
+    tracks = TrackApi(server, mailbox.messenger.context, database_path.with_name("tracks.sqlite"))
+    ShapeApi(server, mailbox, tracks, uploads)
     PeopleApi(server, mailbox, read_accountability)
     BriefingApi(server, mailbox, uploads)
     FormApi(server, mailbox, database_path)

@@ -5,7 +5,6 @@ of the sweep width. A new fix therefore costs only its own chunk, and any period
 """
 
 import math
-from bisect import bisect_right
 from collections.abc import Callable, Sequence
 from typing import Any, NamedTuple
 
@@ -22,6 +21,9 @@ SAMPLE_COUNT = 4000
 SWEEP_SPEED_MAX_M_PER_S = 3.0  # Nobody searches from a faster vehicle or an aircraft.
 
 _CANDIDATE_COUNT_MAX = 500_000
+_BAND_HEIGHT_M = 50
+_BAND_WIDTH_M = 2**22  # More than any shape.
+_CHUNK_COUNT_PER_STEP = 20
 # The multiples of these fill a square evenly, and align with no pattern of parallel tracks.
 _SAMPLE_STEPS = np.array([0.7548776662466927, 0.5698402909980532])
 
@@ -40,37 +42,47 @@ class _Segment:
         self._radius_m = shape.width_m / 2
         self._size = figure.area, figure.length * (shape.geometry.dimension is Dimension.LINE)
         samples = _create_samples(figure)
-        self._samples = samples[np.argsort(samples[:, 0])]  # From west to east.
+        keys = samples[:, 1] // _BAND_HEIGHT_M * _BAND_WIDTH_M + samples[:, 0]
+        order = np.argsort(keys)  # In bands from south to north, and in each from west to east.
+        self._keys, self._samples = keys[order], _convert_to_complex(samples[order])
         self._hours_s = np.full(len(self._samples), -math.inf)
-        corners = np.reshape(figure.bounds, (2, 2)) + np.array([[-1], [1]]) * self._radius_m
+        corners = self._corners = np.reshape(figure.bounds, (2, 2)) + np.array([[-1], [1]]) * self._radius_m
         self.bounds = (self._plane.unproject_points(corners) * UNITS_PER_DEGREE).flatten().tolist()
 
-    def add_chunk(self, chunk: TrackChunk) -> None:
-        rows = np.reshape(chunk.values, (-1, 3))
+    def add_chunks(self, chunks: Sequence[TrackChunk]) -> None:
+        rows = np.frombuffer(b"".join(chunk.values for chunk in chunks), np.intc).reshape(-1, 3)
+        fix_counts = [len(chunk.values) // 3 for chunk in chunks]
         points = self._plane.project_points(rows[:, :0:-1] / UNITS_PER_DEGREE)
         intervals_s, lengths_m = np.diff(rows[:, 0]), np.hypot(*np.diff(points, axis=0).T)
         is_swept = (intervals_s <= GAP_S) & (
             lengths_m <= SWEEP_SPEED_MAX_M_PER_S * np.maximum(intervals_s, 5)
         )
         is_swept &= (lengths_m > 0) & (rows[:-1, 0] < HOUR_S)
-        ends = np.stack([points[:-1], points[1:]])[:, is_swept]
-        indexes, step_indexes = self._list_candidates(ends)
+        is_swept[np.cumsum(fix_counts)[:-1] - 1] = False  # From one chunk to the next.
+        indexes, step_indexes = self._list_candidates(points, is_swept)
         # With complex coordinates, the real part of the quotient is the projection on the step.
-        starts, stops = _convert_to_complex(ends)[:, step_indexes]
-        offsets, steps = _convert_to_complex(self._samples[indexes]) - starts, stops - starts
-        indexes = indexes[np.abs(offsets - np.clip((offsets / steps).real, 0, 1) * steps) <= self._radius_m]
-        self._hours_s[indexes] = np.maximum(self._hours_s[indexes], chunk.start_s)
+        path = _convert_to_complex(points)
+        offsets, steps = self._samples[indexes] - path[step_indexes], np.diff(path)[step_indexes]
+        is_near = np.abs(offsets - np.clip((offsets / steps).real, 0, 1) * steps) <= self._radius_m
+        hours_s = np.repeat([float(chunk.start_s) for chunk in chunks], fix_counts)
+        np.maximum.at(self._hours_s, indexes[is_near], hours_s[step_indexes[is_near]])
 
-    def _list_candidates(self, ends: Any) -> tuple[Any, Any]:
-        """Return the indexes of the samples in each step's bounding box, and the index of that step."""
-        lower, upper = ends.min(axis=0) - self._radius_m, ends.max(axis=0) + self._radius_m
-        xs, ys = self._samples.T
-        starts = np.searchsorted(xs, lower[:, 0])
-        counts = np.searchsorted(xs, upper[:, 0], "right") - starts
-        step_indexes = np.repeat(np.arange(len(counts)), counts)
-        indexes = np.arange(counts.sum()) + np.repeat(starts + counts - np.cumsum(counts), counts)
-        is_inside = (lower[step_indexes, 1] <= ys[indexes]) & (ys[indexes] <= upper[step_indexes, 1])
-        return indexes[is_inside], step_indexes[is_inside]
+    def _list_candidates(self, points: Any, is_swept: Any) -> tuple[Any, Any]:
+        """Return the indexes of the samples near each swept step, and for each the index of that step."""
+        lower, upper = np.minimum(points[:-1], points[1:]), np.maximum(points[:-1], points[1:])
+        is_inside = (lower <= self._corners[1]) & (upper >= self._corners[0])
+        step_indexes = np.flatnonzero(is_swept & is_inside[:, 0] & is_inside[:, 1])
+        (west, south), (east, north) = (
+            lower[step_indexes].T - self._radius_m,
+            upper[step_indexes].T + self._radius_m,
+        )
+        first_bands, last_bands = (np.floor(y / _BAND_HEIGHT_M).astype(int) for y in (south, north))
+        bands, box_indexes = _expand_ranges(first_bands, last_bands + 1)
+        indexes, band_indexes = _expand_ranges(
+            np.searchsorted(self._keys, bands * _BAND_WIDTH_M + west[box_indexes]),
+            np.searchsorted(self._keys, bands * _BAND_WIDTH_M + east[box_indexes], "right"),
+        )
+        return indexes, step_indexes[box_indexes[band_indexes]]
 
     def measure_coverage(self, since_s: float) -> SegmentCoverage:
         return SegmentCoverage(float(np.mean(self._hours_s + HOUR_S > since_s)), *self._size)
@@ -81,7 +93,8 @@ class CoverageMeter:
 
     def __init__(self) -> None:
         self._segments: dict[str, _Segment] = {}
-        self._bounds: dict[tuple[bytes, int], tuple[int, ...]] = {}  # Each starts with its chunk's version.
+        self._bounds = np.empty((0, 4), np.intc)
+        self._versions = np.empty(0, int)  # Of the chunks whose `_bounds` are known, in ascending order.
 
     def measure_segments(
         self,
@@ -95,38 +108,52 @@ class CoverageMeter:
         The period starts with the whole hour that contains `since_s`. A further call continues the others.
         """
         self._segments = {s.name: self._segments[s.name] for s in shapes if s.name in self._segments}
-        if len(self._bounds) > 2 * len(chunks):
-            self._bounds.clear()
-        versions, results = [chunk.version for chunk in chunks], {}
+        bounds, results = self._list_bounds(chunks), {}
         for shape in shapes:
             segment = self._segments.get(shape.name)
             if segment is None or segment.definition != (shape.geometry, shape.width_m):
                 if must_stop():
                     continue
                 segment = self._segments[shape.name] = _Segment(shape)
-            if self._read_chunks(segment, chunks[bisect_right(versions, segment.version) :], must_stop):
+            if self._read_chunks(segment, chunks, bounds, must_stop):
                 results[shape.name] = segment.measure_coverage(since_s)
         return results
 
     def _read_chunks(
-        self, segment: _Segment, chunks: Sequence[TrackChunk], must_stop: Callable[[], bool]
+        self, segment: _Segment, chunks: Sequence[TrackChunk], bounds: Any, must_stop: Callable[[], bool]
     ) -> bool:
         west, south, east, north = segment.bounds
-        for chunk in chunks:
-            _, lon_min, lat_min, lon_max, lat_max = self._get_bounds(chunk)
-            if lon_min <= east and lon_max >= west and lat_min <= north and lat_max >= south:
-                if must_stop():
-                    return False
-                segment.add_chunk(chunk)
-            segment.version = chunk.version
+        lat_min, lon_min, lat_max, lon_max = bounds
+        is_near = (lon_min <= east) & (lon_max >= west) & (lat_min <= north) & (lat_max >= south)
+        indexes = np.flatnonzero(is_near & (self._versions > segment.version))
+        for start in range(0, len(indexes), _CHUNK_COUNT_PER_STEP):
+            if must_stop():
+                return False
+            batch = [chunks[index] for index in indexes[start : start + _CHUNK_COUNT_PER_STEP]]
+            segment.add_chunks(batch)
+            segment.version = batch[-1].version
         return True
 
-    def _get_bounds(self, chunk: TrackChunk) -> tuple[int, ...]:
-        key = chunk.address, chunk.start_s
-        if (bounds := self._bounds.get(key)) is None or bounds[0] != chunk.version:
-            lats, lons = chunk.values[1::3], chunk.values[2::3]
-            bounds = self._bounds[key] = chunk.version, min(lons), min(lats), max(lons), max(lats)
-        return bounds
+    def _list_bounds(self, chunks: Sequence[TrackChunk]) -> Any:
+        """Return four rows: each chunk's least latitude and longitude, and its greatest."""
+        versions = np.array([chunk.version for chunk in chunks], int)
+        parts = [self._bounds[np.isin(self._versions, versions)]]
+        for start in range(len(parts[0]), len(chunks), 1000):
+            batch = [chunk.values for chunk in chunks[start : start + 1000]]
+            points = np.frombuffer(b"".join(batch), np.intc).reshape(-1, 3)[:, 1:]
+            starts = np.cumsum([0, *map(len, batch[:-1])]) // 3
+            parts.append(
+                np.hstack([np.minimum.reduceat(points, starts), np.maximum.reduceat(points, starts)])
+            )
+        self._bounds, self._versions = np.concatenate(parts), versions
+        return self._bounds.T
+
+
+def _expand_ranges(starts: Any, stops: Any) -> tuple[Any, Any]:
+    """Return all integers of the ranges, and for each the index of its range."""
+    counts = stops - starts
+    range_indexes = np.repeat(np.arange(len(counts)), counts)
+    return np.arange(len(range_indexes)) + (stops - np.cumsum(counts))[range_indexes], range_indexes
 
 
 def _convert_to_complex(points: Any) -> Any:
