@@ -62,6 +62,7 @@ def test_imported_segment_shows_its_coverage_and_reaches_its_team(
     row.click()
     page.get_by_label("Team", exact=True).select_option("Team 1")
     page.get_by_label("One searcher sweeps").fill("40")
+    page.get_by_label("Instructions").fill(f"Keep 10 m apart {MARKUP}")
     click_button(page, "Save and send")
     expect(row).to_contain_text(re.compile(r"Delivered3[56]% of"))
     save_screenshot(page, f"segment-editor-{width}")
@@ -72,6 +73,7 @@ def test_imported_segment_shows_its_coverage_and_reaches_its_team(
     phone = open_console(handheld, PHONE)
     click_link(phone, "Search")
     expect(phone.locator("#own-segments strong")).to_have_text(["AA 101", "LKP"])
+    expect(phone.locator("#own-segments")).to_contain_text(f"Keep 10 m apart {MARKUP}")
     click_link(phone, "Show on the map")
     expect(phone.locator(".shape-label b")).to_have_text(["AA 101", "Last seen: LKP"])
     save_screenshot(phone, f"team-map-{width}")
@@ -120,12 +122,17 @@ def test_deployed_person_sounds_the_alarm_and_answers_the_roll_call_with_one_tap
     click_button(page, "Roll call")
     expect(phone.locator("#alerts")).to_contain_text("Roll call from command")
     save_screenshot(phone, f"roll-call-{width}")
+    expect(phone.locator("#unread-count")).to_have_text("1")
     click_button(phone, "I am OK")
+    expect(phone.locator("#unread-count")).to_be_empty()
     expect(page.locator("#people-summary")).to_contain_text("1 of 1 answered")
     click_link(phone, "Search")
     click_button(phone, "I am returning")
     expect(phone.locator("#own-status")).to_contain_text("Command knows")
     expect(page.locator(".person small")).to_contain_text("Returning since")
+    click_link(phone, "SOS")
+    click_button(phone, "Send SOS")
+    expect(page.locator("#alerts")).to_contain_text("SOS from Person One (Team 1)")
 
 
 def test_briefing_clue_and_voice_traffic_reach_the_other_end_and_the_forms(

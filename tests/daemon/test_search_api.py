@@ -4,6 +4,7 @@ import json
 import re
 import time
 from contextlib import closing
+from datetime import datetime
 from itertools import product
 from pathlib import Path
 from random import Random
@@ -11,20 +12,21 @@ from random import Random
 import pytest
 from support.api import invoke_command, send_request
 from support.inboxes import add_inbox_messages
-from support.processes import create_identity, provision_member
+from support.processes import create_identity, provision_member, wait_until
 from support.search import create_photo, create_segment
 
 from ridgemesh.backbone.serialization import pack_value
 from ridgemesh.daemon.schema import REQUEST_BODY_BYTES_MAX
 from ridgemesh.daemon.search_client import SearchClient
 from ridgemesh.incident.search.geometry import encode_geometry
-from ridgemesh.messaging.model import Location, Marker, MarkerKind
+from ridgemesh.messaging.model import Location, Marker, MarkerKind, PayloadType, TypedPayload
 from ridgemesh.messaging.store.database import open_database
 from ridgemesh.messaging.store.messages import MessageStore
 from ridgemesh.messaging.store.versioned import merge_record
 from ridgemesh.messaging.track_report import TrackFix, create_track_report
+from ridgemesh.messaging.versioned.codec import encode_records
 from ridgemesh.messaging.versioned.core import Value, VersionedRecord
-from ridgemesh.messaging.versioned.kinds import RecordKind
+from ridgemesh.messaging.versioned.kinds import PersonField, RecordKind
 from ridgemesh.node.layout import NodeLayout
 
 pytestmark = pytest.mark.slow
@@ -89,6 +91,52 @@ def test_cursor_returns_only_the_tracks_and_positions_that_have_changed(base):
     assert len(send_request(base, "GET", f"/positions?after_row_id={row_id}")[1]["positions"]) == 1
     track = send_request(base, "GET", "/positions/Team%201")[1]["positions"]
     assert [position.get("is_after_gap") for position in track] == [None, None, True, None]
+
+
+def test_swept_share_counts_the_whole_open_incident(base):
+    start_s = int(time.time()) - 4 * 86_400
+    *trail, last = (TrackFix(start_s + 30 * index, 46.5, 7.8 + 4e-4 * index) for index in range(11))
+    report = create_track_report(Location(*last[1:]), last.time_s, trail)
+    add_inbox_messages(base, [("Team 1", last.time_s, report)], is_to_command=True)
+    geometry = {"type": "LineString", "coordinates": [[7.8, 46.5], [7.808, 46.5]]}
+    SearchClient(base).post_resource("/shapes", name="Trail", geometry=geometry)
+    assert " 0% swept" in run_command(base, "segment", "list")
+    run_command(base, "incident", "open", "Hiker", "--at", datetime.fromtimestamp(start_s - 60))
+    assert re.search(" 5[012]% swept", run_command(base, "segment", "list"))
+
+
+def test_roll_call_does_not_count_for_a_later_user_of_the_radio(base):
+    run_command(base, "person", "sign-in", "Team 1", "Person1")
+    run_command(base, "person", "roll-call")
+    assert "roll call: not reached" in run_command(base, "person", "set", "deployed", "Team 1")
+    run_command(base, "person", "set", "signed-out", "Team 1")
+    assert "roll call" not in run_command(base, "person", "sign-in", "Team 1", "Person2")
+    run_command(base, "person", "roll-call")
+    assert "roll call: not reached" in run_command(base, "person", "list")
+    output = run_command(base, "person", "sign-in", "Team 1", "Person3")
+    assert "roll call" not in output and "replaces 'Person2'" in output
+
+
+def test_forms_of_an_earlier_period_have_its_segments_and_self_reported_statuses(base):
+    client, geometry = SearchClient(base), create_segment("", Random(1)).geometry.format_geojson()
+    run_command(base, "incident", "open", "Hiker", "--at", "2020-01-01")
+    run_command(base, "person", "sign-in", "Team 1", "Person1")
+    client.post_resource("/shapes", name="AA 101", geometry=geometry, team="Team 1", note="Cliff", width_m=15)
+    deployment = Value(((bytes(6), 1),), 8 * int(time.time()) + 2)
+    records = encode_records([VersionedRecord(RecordKind.PERSON, b"", {PersonField.STATUS: (deployment,)})])
+    add_inbox_messages(
+        base, [("Team 1", time.time(), TypedPayload(PayloadType.RECORDS, records))], is_to_command=True
+    )
+    boundary_s = int(time.time()) + 1
+    wait_until(lambda: time.time() > boundary_s)
+    run_command(base, "segment", "remove", "AA 101")
+    client.post_resource("/shapes", name="AB 102", geometry=geometry, team="Team 1")
+
+    sheets, _, log = client.get_document("/forms/204", until_s=boundary_s).partition("given in this period")
+    assert "AA 101 (sweep width 15 m): Cliff" in sheets and "Person1" in sheets
+    assert "Team 1 gets AA 101" in log and "AB 102" not in sheets + log
+    assert "Person1 (Team 1): deployed" in client.get_document("/forms/214")
+    assert "Not signed out (deployed)" in client.get_document("/forms/211")
 
 
 def test_forms_have_the_people_orders_clues_and_voice_traffic_of_their_period_as_text(base, tmp_path):
@@ -168,7 +216,7 @@ def test_records_with_unexpected_values_break_no_screen(tmp_path, start_node, cr
         for sequence in range(1, 40):
             with store.open_transaction():
                 for kind, key in product(kinds, keys):
-                    fields = {i: (Value(((bytes(6), sequence),), draw_data(random)),) for i in range(4)}
+                    fields = {i: (Value(((bytes(6), sequence),), draw_data(random)),) for i in range(5)}
                     merge_record(store, VersionedRecord(kind, key, fields))
             client = SearchClient(directory)
             for path in paths:

@@ -124,3 +124,13 @@ def test_equal_and_missing_names_become_distinct_and_a_crossed_outline_keeps_bot
 def test_invalid_file_gets_an_error_that_names_the_cause(data, expected_error):
     with pytest.raises(InputError, match=expected_error):
         parse_shape_file(data)
+
+
+@pytest.mark.parametrize("format_name", SHAPE_FORMATTERS)
+def test_description_is_a_note_that_survives_an_export(format_name):
+    properties = {"title": "A", "description": "Grid search.\nSpacing <15 m & slow " + "x" * 200}
+    document = {"properties": properties, "geometry": {"type": "Polygon", "coordinates": [SQUARE]}}
+    (shape,) = parse_shape_file(json.dumps(document).encode()).shapes
+    assert shape.note == "Grid search. Spacing <15 m & slow ".ljust(199, "x") + "…"
+    exported = SHAPE_FORMATTERS[format_name]([shape._replace(team="Alpha")])
+    assert parse_shape_file(exported.encode()).shapes[0].note == shape.note

@@ -1,6 +1,7 @@
 """What the commands that write exports share."""
 
 import os
+import re
 from collections.abc import Callable, Collection, Iterable, Mapping
 from datetime import datetime
 from pathlib import Path
@@ -32,11 +33,15 @@ def create_output_options(format_names: Collection[str], default: str) -> Callab
 
 
 def parse_time(option: str, text: str) -> float:
+    """A time without a date is today's."""
+    value = text.strip().upper()
+    if re.fullmatch(r"\d\d?:\d\d(:\d\d)?", value):
+        value = f"{datetime.now().date()} {'0' * (value[1] == ':')}{value}"
     try:
-        return datetime.fromisoformat(text.strip().upper()).timestamp()
+        return datetime.fromisoformat(value).timestamp()
     except (ValueError, OverflowError) as error:
         raise InputError(
-            f"{option} is {text!r}, expected a time such as 2027-01-08 or '2027-01-08 14:30'"
+            f"{option} is {text!r}, expected a time such as 14:30, 2027-01-08 or '2027-01-08 14:30'"
         ) from error
 
 

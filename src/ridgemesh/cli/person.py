@@ -41,10 +41,14 @@ def sign_in_person(
     call_sign: str, words: tuple[str, ...], directory: Path, contact: str | None, as_json: bool
 ) -> None:
     """Record who has the handheld CALL_SIGN."""
-    result = SearchClient(directory).post_resource(
-        "/people", members=[call_sign], name=" ".join(words), contact=contact
-    )
+    client = SearchClient(directory)
+    people = client.get_resource("/people")["people"]
+    names = {person["address"]: person["name"] for person in people if person["status"] == "signed_in"}
+    result = client.post_resource("/people", members=[call_sign], name=" ".join(words), contact=contact)
     print_records(result["people"], format_person, as_json)
+    for person in result["people"]:
+        if (name := names.get(person["address"])) not in (None, person["name"]):
+            click.echo(f"Warning: this replaces {name!r}, who was signed in with that radio", err=True)
 
 
 @command.command("set")

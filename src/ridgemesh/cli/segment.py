@@ -8,6 +8,7 @@ import click
 from ridgemesh.cli.export_files import create_output_options, parse_time, select_format, write_parts
 from ridgemesh.cli.node_options import json_option, node_option
 from ridgemesh.cli.output import escape_text, format_time, print_record, print_records
+from ridgemesh.core.errors import InputError
 from ridgemesh.daemon.search_client import JsonObject, SearchClient
 
 _FORMATS_BY_SUFFIX = {".geojson": "geojson", ".json": "geojson", ".gpx": "gpx", ".kml": "kml"}
@@ -30,7 +31,7 @@ def _format_shape(shape: JsonObject) -> str:
         counts = Counter(delivery["status"] for delivery in shape["deliveries"])
         parts.append(", ".join([f"team {shape['team']}", *(f"{n} {status}" for status, n in counts.items())]))
     parts += (f"CONFLICT, also given to {team}" for team in shape["concurrent_teams"])
-    return escape_text("  ".join(parts))
+    return escape_text("  ".join(parts)) + f"\n  {escape_text(shape['note'])}" * bool(shape["note"])
 
 
 @click.group("segment")
@@ -48,9 +49,11 @@ def command() -> None:
 def import_shapes(path: Path, directory: Path, should_replace: bool, as_json: bool) -> None:
     """Add the shapes in a GeoJSON, GPX, KML or KMZ file."""
     client = SearchClient(directory)
-    result = client.post_resource(
-        "/shapes/import", upload_id=client.upload_file(path), should_replace=should_replace
-    )
+    upload_id = client.upload_file(path)
+    try:
+        result = client.post_resource("/shapes/import", upload_id=upload_id, should_replace=should_replace)
+    except InputError as error:
+        raise InputError(f"{error}{'; pass --replace' * ('another outline' in str(error))}") from error
     print_records(result["shapes"], _format_shape, as_json)
     if track_count := result["skipped_track_count"]:
         click.echo(f"Warning: a recorded track is not a segment. Tracks left out: {track_count}", err=True)
@@ -59,7 +62,9 @@ def import_shapes(path: Path, directory: Path, should_replace: bool, as_json: bo
 @command.command("list")
 @node_option
 @click.option(
-    "--since", metavar="TIME", help="Count the tracks from this hour on.  [default: the last 24 hours]"
+    "--since",
+    metavar="TIME",
+    help="Count the tracks from this hour on.  [default: the open incident]",
 )
 @json_option
 def list_shapes(directory: Path, since: str | None, as_json: bool) -> None:
@@ -79,10 +84,11 @@ def list_shapes(directory: Path, since: str | None, as_json: bool) -> None:
 @node_option
 @click.option("--team", metavar="NAME", help='Send it to this team. "" ends the assignment.')
 @click.option("--width", "width_m", type=int, metavar="METERS", help="The strip that one searcher sweeps.")
+@click.option("--note", metavar="TEXT", help="Instructions for the team.")
 @click.option("--kind", type=click.Choice(_KINDS, case_sensitive=False))
 @json_option
 def change_shape(name: str, directory: Path, as_json: bool, **fields: object) -> None:
-    """Assign a shape to a team, or change its sweep width or kind."""
+    """Assign a shape to a team, or change its sweep width, note or kind."""
     print_record(
         SearchClient(directory).post_resource("/shapes", name=name, **fields), _format_shape, as_json
     )

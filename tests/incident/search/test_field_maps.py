@@ -11,6 +11,7 @@ from ridgemesh.incident.search import shapes
 from ridgemesh.incident.search.field_maps import FieldMaps, list_visible_shapes
 from ridgemesh.incident.search.shapes import ShapeKind
 from ridgemesh.incident.team_changes import TeamService
+from ridgemesh.messaging.model import PendingReason
 
 pytestmark = pytest.mark.slow
 
@@ -22,7 +23,8 @@ def simulation():
     items = [create_segment(name, random, kind) for name, kind in kinds.items()]
     shapes.add_shapes(get_context(simulation.coordinators[0]), items, False)
     simulation.coordinators[0].host.schedule_timer()
-    return simulation
+    yield simulation
+    simulation.assert_promises_kept()
 
 
 def list_names(simulation):
@@ -50,6 +52,23 @@ def test_thirty_vertices_reach_a_team_of_six_within_120_s_and_the_hazards_follow
     message_count = len(night.store.list_outbox())
     send_updates(night)
     assert len(night.store.list_outbox()) == message_count
+
+
+def test_team_shares_one_broadcast_and_only_its_listed_members_save_it(simulation):
+    day, (*others, absent, moved) = simulation.coordinators[0], simulation.handhelds[:6]
+    call_node(day, TeamService(day.node.messenger).save_team, "Hasty", [moved.address], "Trail")
+    simulation.advance_time(200)
+    simulation.crash_node(absent)
+    call_messenger(day, assign_shape, "A", "Team 0")
+    reasons = {
+        day.node.messenger.get_pending_reason(m.message_id) for m in day.store.list_outbox(status="pending")
+    }
+    assert reasons == {PendingReason.PROOF_DEFERRED}
+    simulation.advance_time(400)
+    assert all(len(shapes.list_shapes(n.store)) == 2 for n in others)
+    simulation.restart_node(absent)
+    simulation.wait_until(lambda: list_statuses(day, "A") == ["delivered"] * 5, 900)
+    assert shapes.list_shapes(moved.store) == []
 
 
 def test_reassignment_removal_and_a_new_member_change_the_maps(simulation):

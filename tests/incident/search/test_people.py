@@ -20,7 +20,9 @@ OVERDUE_AFTER_S = 300
 
 @pytest.fixture
 def simulation():
-    return create_search(handheld_count=4)
+    simulation = create_search(handheld_count=4)
+    yield simulation
+    simulation.assert_promises_kept()
 
 
 def change_person(coordinator, handheld, status, name=None):

@@ -18,11 +18,24 @@ from support.simulation import call_node
 from ridgemesh.daemon.feeds.thumbnails import reduce_photo
 from ridgemesh.incident.markers import remove_marker
 from ridgemesh.incident.search import clues, photos, shapes
-from ridgemesh.incident.search.briefing import read_briefing, save_briefing
+from ridgemesh.incident.search.briefing import (
+    read_briefing,
+    read_briefing_photo,
+    request_briefing_photo,
+    save_briefing,
+)
 from ridgemesh.incident.search.field_maps import list_visible_shapes
 from ridgemesh.incident.search.requests import request_update
 from ridgemesh.incident.search.team_views import read_team_view
-from ridgemesh.messaging.model import COMMAND_RECIPIENT, Location, Marker, MarkerKind, PendingReason
+from ridgemesh.messaging.model import (
+    COMMAND_RECIPIENT,
+    Location,
+    Marker,
+    MarkerKind,
+    PayloadType,
+    PendingReason,
+)
+from ridgemesh.messaging.store.payloads import list_sent_payloads
 
 pytestmark = pytest.mark.slow
 
@@ -56,7 +69,7 @@ def test_long_briefing_is_broadcast_and_a_late_joiner_fetches_it_with_its_photo(
     simulation.crash_node(day)
     simulation.restart_node(late)
     call_messenger(late, request_update)
-    call_messenger(others[0], photos.request_photo, b"", COMMAND_RECIPIENT)
+    call_messenger(others[0], request_briefing_photo, read_briefing(get_context(others[0])))
     simulation.advance_time(900)
     assert read_briefing(get_context(late))[:2] == (1, BRIEFING)
     photo_id = read_briefing(get_context(others[0])).photo_id
@@ -66,6 +79,25 @@ def test_long_briefing_is_broadcast_and_a_late_joiner_fetches_it_with_its_photo(
     call_messenger(night, save_briefing, "", None)
     simulation.advance_time(120)
     assert {read_briefing(get_context(node))[:2] for node in simulation.handhelds} == {(2, "")}
+    simulation.assert_promises_kept()
+
+
+def test_photo_does_not_cross_the_radio_again_for_a_changed_text():
+    simulation, photo = create_search(handheld_count=1), reduce_photo(create_photo())
+    day, (searcher,) = simulation.coordinators[0], simulation.handhelds
+    context = get_context(searcher)
+    for text in "Red jacket", "Blue jacket":
+        call_messenger(day, save_briefing, text, photos.save_photo(get_context(day), photo))
+        simulation.advance_time(60)
+        card = read_briefing(context)
+        assert not read_briefing_photo(context, card).is_requested
+        call_messenger(searcher, request_briefing_photo, card)
+        assert read_briefing_photo(context, card).is_requested
+        simulation.advance_time(600)
+        progress = read_briefing_photo(context, read_briefing(context))
+        assert progress.data == photo
+    assert len(list_sent_payloads(day.store, PayloadType.BLOB)) == progress.part_count
+    simulation.assert_promises_kept()
 
 
 def test_update_has_teammates_and_markers_and_omits_what_the_handheld_holds():
@@ -87,6 +119,7 @@ def test_update_has_teammates_and_markers_and_omits_what_the_handheld_holds():
     assert view.markers == [marker] and len(list_visible_shapes(get_context(searcher))) == 1
     answer, *older = searcher.store.list_inbox()
     assert len(older) == message_count and len(answer.content.data) < 80
+    simulation.assert_promises_kept()
 
 
 def test_clue_keeps_its_number_and_its_photo_arrives_across_restarts_of_both_ends():
@@ -129,6 +162,7 @@ def test_clue_keeps_its_number_and_its_photo_arrives_across_restarts_of_both_end
         )
         == progress.part_count
     )
+    simulation.assert_promises_kept()
 
 
 def test_photo_is_small_upright_and_without_metadata():

@@ -16,7 +16,7 @@ from ridgemesh.incident.search import briefing, clues, photos, requests
 from ridgemesh.incident.search.clues import Clue, ClueStatus
 from ridgemesh.incident.search.records import get_incident_log
 from ridgemesh.incident.search.team_views import read_team_view
-from ridgemesh.messaging.model import COMMAND_RECIPIENT, PayloadType
+from ridgemesh.messaging.model import PayloadType
 from ridgemesh.messaging.store.payloads import list_sent_payloads
 from ridgemesh.node.validation import Text
 
@@ -54,7 +54,7 @@ class BriefingApi:
 
     async def _get_briefing(self, request: Request) -> dict[str, Any]:
         card = briefing.read_briefing(self._context)
-        photo = self._format_photo(card.photo_id, COMMAND_RECIPIENT) if card.has_photo else None
+        photo = _format_photo(briefing.read_briefing_photo(self._context, card)) if card.has_photo else None
         return {
             "number": card.number,
             "text": card.text,
@@ -77,7 +77,7 @@ class BriefingApi:
         if not card.has_photo:
             raise InputError("the briefing has no photo")
         with self._mailbox.open_submission() as now_s:
-            photos.request_photo(self._messenger, card.photo_id, COMMAND_RECIPIENT, now_s)
+            briefing.request_briefing_photo(self._messenger, card, now_s)
         return await self._get_briefing(request)
 
     async def _list_clues(self, request: Request) -> dict[str, Any]:
@@ -141,15 +141,6 @@ class BriefingApi:
         with self._mailbox.open_submission():
             return photos.save_photo(self._context, data)
 
-    def _format_photo(self, photo_id: bytes, holder: bytes) -> dict[str, Any]:
-        progress = photos.read_photo(self._context.store, photo_id, holder)
-        return {
-            "webp": progress.data and b64encode(progress.data).decode(),
-            "is_requested": progress.is_requested,
-            "received_part_count": len(progress.parts),
-            "part_count": progress.part_count,
-        }
-
     def _format_clue(self, clue: Clue) -> dict[str, Any]:
         report, is_coordinator = clue.report, self._context.incident_log is not None
         return {
@@ -163,8 +154,19 @@ class BriefingApi:
             "number": clue.number if is_coordinator else None,
             "status": clue.status if is_coordinator else None,
             "note": clue.note,
-            "photo": self._format_photo(clue.photo_id, report.author) if clue.photo_id else None,
+            "photo": _format_photo(photos.read_photo(self._context.store, clue.photo_id, report.author))
+            if clue.photo_id
+            else None,
         }
+
+
+def _format_photo(progress: photos.PhotoProgress) -> dict[str, Any]:
+    return {
+        "webp": progress.data and b64encode(progress.data).decode(),
+        "is_requested": progress.is_requested,
+        "received_part_count": len(progress.parts),
+        "part_count": progress.part_count,
+    }
 
 
 def _reduce_photo(data: bytes) -> bytes:

@@ -96,7 +96,9 @@ class FormApi:
         for member in list_handhelds(context):
             if (name := get_team_name(member)) not in sheets:
                 text = read_team(context, name).get_text(TeamField.ASSIGNMENT) if name in active_names else ""
-                sheets[name] = TeamSheet(name, text, [], [shape for shape in shapes if shape.team == name])
+                sheets[name] = TeamSheet(
+                    name, text, [], [s.format_description() for s in shapes if s.team == name]
+                )
             person = people.get(member.address)
             is_present = person and person.status is not PersonStatus.SIGNED_OUT
             sheets[name].members.append(

@@ -15,8 +15,8 @@ from ridgemesh.incident.accountability import Accountability
 from ridgemesh.incident.callouts import get_received_group_message, list_answers
 from ridgemesh.incident.search import people, roll_calls
 from ridgemesh.incident.search.field_maps import get_team_name, list_handhelds
-from ridgemesh.incident.search.people import PersonStatus
-from ridgemesh.incident.search.roll_calls import PRESENT_DELAY_S, ROLL_CALL_TEXT
+from ridgemesh.incident.search.people import ROLL_CALL_TEXT, PersonStatus
+from ridgemesh.incident.search.roll_calls import PRESENT_DELAY_S
 from ridgemesh.messaging.model import PayloadType, get_notice
 from ridgemesh.messaging.store.groups import find_last_sent_callout
 from ridgemesh.messaging.store.notices import list_deliveries
@@ -69,16 +69,17 @@ class PeopleApi:
         roll_call = find_last_sent_callout(context.store, ROLL_CALL_TEXT)
         copies = list_deliveries(context.store, get_notice(roll_call)) if roll_call else []
         replies = {copy.recipient: "no_answer" if copy.proven_at_s else "not_reached" for copy in copies}
-        for answer in list_answers(context, get_notice(roll_call).notice_id) if roll_call else ():
+        roll_call_id = get_notice(roll_call).notice_id if roll_call else b""
+        for answer in list_answers(context, roll_call_id) if roll_call else ():
             replies[answer.address] = "present" if answer.arrival_delay_s == PRESENT_DELAY_S else "no_answer"
         records = [
             {
                 **self._mailbox.format_peer(address),
-                **person._asdict(),
+                **{key: value for key, value in person._asdict().items() if key != "earlier_roll_call_id"},
                 "team": status.member.team if status else "",
                 "heard_at_s": status and status.heard_at_s,
                 "is_overdue": address in overdue_addresses,
-                "roll_call": replies.get(address),
+                "roll_call": None if person.earlier_roll_call_id == roll_call_id else replies.get(address),
             }
             for address, person in accountability.people.items()
             for status in [statuses.get(address)]

@@ -11,7 +11,7 @@ from ridgemesh.core.errors import InputError, NotFoundError
 from ridgemesh.daemon.api.http_server import HttpServer
 from ridgemesh.daemon.api.mailbox import Mailbox
 from ridgemesh.daemon.api.request_schema import SinceQuery
-from ridgemesh.daemon.api.tracks import TrackApi
+from ridgemesh.daemon.api.tracks import TrackApi, find_search_start_s
 from ridgemesh.daemon.api.uploads import Uploads
 from ridgemesh.daemon.api.validation import parse_body, parse_query
 from ridgemesh.incident.search import shapes
@@ -27,7 +27,6 @@ if TYPE_CHECKING:
     from ridgemesh.incident.search.coverage import CoverageMeter
 
 _MEASURING_TIME_S_MAX = 0.5  # For one request.
-_PERIOD_S_DEFAULT = 24 * HOUR_S
 _CONTENT_TYPES = {"geojson": "geo+json", "gpx": "gpx+xml", "kml": "vnd.google-earth.kml+xml"}
 
 
@@ -36,6 +35,7 @@ class _ShapeRequest(TypedDict, total=False):
     geometry: dict[str, Any]
     kind: Text
     team: Text
+    note: Text
     width_m: Annotated[int, Meta(ge=1, le=shapes.WIDTH_M_MAX)]
     should_replace: bool
 
@@ -93,7 +93,12 @@ class ShapeApi:
                 )
                 name = shapes.add_shapes(context, [shape], values.get("should_replace", False))[0].name
             shapes.change_shape(
-                context, shapes.resolve_shape(context.store, name), team, kind, values.get("width_m")
+                context,
+                shapes.resolve_shape(context.store, name),
+                team,
+                kind,
+                values.get("width_m"),
+                values.get("note"),
             )
             FieldMaps(context).send_updates(self._mailbox.messenger, now_s)
         return self._format_shapes([shapes.resolve_shape(context.store, name)])[0]
@@ -131,7 +136,7 @@ class ShapeApi:
         """A result rests on all tracks of the period, so a segment that is not finished is omitted."""
         get_incident_log(self._context, "measure coverage, which needs every member's track")
         utc_s = self._context.get_utc_s()
-        since_s = parse_query(request, SinceQuery).get("since_s", utc_s - _PERIOD_S_DEFAULT)
+        since_s = parse_query(request, SinceQuery).get("since_s", find_search_start_s(self._context))
         since_s = int(max(since_s, utc_s - RETENTION_S) // HOUR_S * HOUR_S)
         segments, results = [s for s in shapes.list_shapes(self._context.store) if s.is_swept], {}
         if segments and not await self._tracks.update_index():
@@ -157,6 +162,7 @@ class ShapeApi:
                 "geometry": shape.geometry.format_geojson(),
                 "error_m": shape.geometry.error_m,
                 "team": shape.team or None,
+                "note": shape.note,
                 "concurrent_teams": shape.concurrent_teams,
                 "width_m": shape.width_m if shape.is_swept else None,
                 "deliveries": [

@@ -7,6 +7,7 @@ from microdot import Request
 from ridgemesh.daemon.api.http_server import HttpServer
 from ridgemesh.daemon.api.mailbox import Mailbox
 from ridgemesh.daemon.api.request_schema import DisbandRequest
+from ridgemesh.daemon.api.tracks import find_search_start_s
 from ridgemesh.daemon.api.validation import parse_body
 from ridgemesh.daemon.field_schema import TeamRequest
 from ridgemesh.daemon.incident_schema import ConcurrentAssignment, MemberRecord, TeamRecord
@@ -19,6 +20,7 @@ from ridgemesh.incident.assignments import (
     read_team_names,
 )
 from ridgemesh.incident.search.field_maps import FieldMaps
+from ridgemesh.incident.search.people import PersonStatus
 from ridgemesh.incident.sos import SosService
 from ridgemesh.incident.team_changes import TeamService
 from ridgemesh.incident.team_snapshot import TeamSnapshot
@@ -69,6 +71,14 @@ class TeamApi:
                 {**self._mailbox.format_peer(address), "name": name, "silent_since_s": since_s}
                 for address, name, since_s in accountability.list_overdue_people()
             ],
+            "sos_names": {
+                status.member.address.hex(): person.name
+                for status in accountability.members
+                if status.has_sos
+                and (person := accountability.people.get(status.member.address))
+                and person.status is not PersonStatus.SIGNED_OUT
+            },
+            "search_start_s": find_search_start_s(self._context),
             "own_team": teams.get(self._context.identity.address) or None,
             "own_assignment": message and self._mailbox.format_message(message),
         }

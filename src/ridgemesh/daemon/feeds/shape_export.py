@@ -11,9 +11,12 @@ from ridgemesh.daemon.feeds.text import replace_invalid_characters
 from ridgemesh.incident.search.geometry import Dimension, Path
 from ridgemesh.incident.search.shapes import Shape
 
+TEAM_LINE_PREFIX = "Assigned in ridgemesh to "  # An import ends a description there.
+
 
 def _describe_shape(shape: Shape) -> str:
-    return replace_invalid_characters(f"Assigned to {shape.team}" if shape.team else "")
+    lines = shape.note, shape.team and TEAM_LINE_PREFIX + shape.team
+    return replace_invalid_characters("\n".join(filter(None, lines)))
 
 
 def format_geojson(shapes: Sequence[Shape]) -> str:

@@ -5,6 +5,7 @@ import re
 import zlib
 from collections.abc import Iterator
 from hashlib import sha256
+from html import unescape
 from io import BytesIO
 from typing import Any, NamedTuple
 from xml.etree.ElementTree import Element, ParseError, tostring
@@ -15,11 +16,13 @@ from defusedxml import ElementTree
 from gpxpy.gpx import GPXException
 
 from ridgemesh.core.errors import InputError
+from ridgemesh.daemon.feeds.shape_export import TEAM_LINE_PREFIX
 from ridgemesh.daemon.field_schema import UPLOAD_BYTES_MAX
 from ridgemesh.incident.search.geometry import Dimension, Geometry, encode_geometry
 from ridgemesh.incident.search.planar import simplify_geojson
 from ridgemesh.incident.search.shapes import (
     NAME_LENGTH_MAX,
+    NOTE_LENGTH_MAX,
     SHAPE_COUNT_MAX,
     WIDTH_M_DEFAULT,
     WIDTH_M_MAX,
@@ -30,6 +33,7 @@ from ridgemesh.incident.search.shapes import (
 
 _RECORDED_CLASSES = "AppTrack", "LiveTrack"  # CalTopo's.
 _LAST_SEEN_PATTERN = re.compile(r"\b(IPP|LKP|PLS)\b|(?i:\blast[ -](seen|known)\b)")
+_TAG_PATTERN = re.compile(r"</?[a-zA-Z!][^<>]*>")
 _HAZARD_PATTERN = re.compile(r"\b(hazard|danger)", re.IGNORECASE)
 
 
@@ -38,6 +42,7 @@ class _Feature(NamedTuple):
     geometry: object  # As in GeoJSON, or None for a recorded track.
     kind: object = None
     width_m: object = None
+    note: object = None
 
 
 class ImportedShapes(NamedTuple):
@@ -77,14 +82,20 @@ def parse_shape_file(data: bytes) -> ImportedShapes:
     return ImportedShapes(list(shapes.values()), len(features) - len(drawn))
 
 
+def _clean_text(text: str) -> str:
+    return " ".join("".join(c if c.isprintable() else " " for c in text).split())
+
+
 def _create_shape(feature: _Feature) -> Shape:
     geometry = simplify_geojson(feature.geometry)
     text = "" if feature.name is None else str(feature.name)
-    name = " ".join("".join(c if c.isprintable() else " " for c in text).split())[:NAME_LENGTH_MAX].strip()
+    name = _clean_text(text)[:NAME_LENGTH_MAX].strip()
     name = name or f"Unnamed {sha256(encode_geometry(geometry)).hexdigest()[:4]}"
     is_width = isinstance(feature.width_m, int) and 0 < feature.width_m <= WIDTH_M_MAX
     width_m = int(str(feature.width_m)) if is_width and feature.width_m is not True else WIDTH_M_DEFAULT
-    return Shape(name, _select_kind(feature, text, geometry), geometry, width_m=width_m)
+    note = _clean_text(feature.note.partition(TEAM_LINE_PREFIX)[0]) if isinstance(feature.note, str) else ""
+    note = note if len(note) <= NOTE_LENGTH_MAX else note[: NOTE_LENGTH_MAX - 1] + "…"
+    return Shape(name, _select_kind(feature, text, geometry), geometry, width_m=width_m, note=note)
 
 
 def _select_kind(feature: _Feature, name: str, geometry: Geometry) -> ShapeKind:
@@ -134,7 +145,13 @@ def _generate_geojson_features(document: Any) -> Iterator[_Feature]:
             name = next((values[key] for key in ("title", "name", "letter", "number") if key in values), None)
             is_recorded = values.get("class") in _RECORDED_CLASSES or values.get("kind") == "track"
             kind = values.get("kind", values.get("marker-symbol"))
-            yield _Feature(name, None if is_recorded else geometry, kind, values.get("width_m"))
+            yield _Feature(
+                name,
+                None if is_recorded else geometry,
+                kind,
+                values.get("width_m"),
+                values.get("description"),
+            )
         case {"coordinates": _} | {"geometries": _}:
             yield _Feature(None, document)
         case {"properties": _}:
@@ -148,7 +165,9 @@ def _generate_gpx_features(root: Element) -> Iterator[_Feature]:
     document = gpxpy.parse(tostring(root, encoding="unicode"))
     for point in document.waypoints:
         geometry = {"type": "Point", "coordinates": [point.longitude, point.latitude]}
-        yield _Feature(point.name, geometry, point.type or point.symbol)
+        yield _Feature(
+            point.name, geometry, point.type or point.symbol, note=point.description or point.comment
+        )
     items: list[tuple[Any, list[Any]]] = [(route, [route.points]) for route in document.routes]
     items += ((track, [segment.points for segment in track.segments]) for track in document.tracks)
     for item, lines in items:
@@ -163,6 +182,7 @@ def _generate_gpx_features(root: Element) -> Iterator[_Feature]:
                 item.name,
                 None if is_recorded else {"type": "MultiLineString", "coordinates": paths},
                 item.type,
+                note=item.description or item.comment,
             )
 
 
@@ -181,6 +201,7 @@ def _parse_placemark(placemark: Element) -> _Feature | None:
         placemark, "LinearRing/coordinates"
     )
     points = [point for path in parse_paths(placemark, ".//Point/coordinates") for point in path]
+    note = unescape(_TAG_PATTERN.sub(" ", placemark.findtext("description", "")))  # It is HTML.
     if placemark.find(".//Track") is not None:
         return _Feature(name, None)
     # A point beside an outline only positions its label.
@@ -190,5 +211,5 @@ def _parse_placemark(placemark: Element) -> _Feature | None:
         ("MultiPoint", points),
     ):
         if coordinates:
-            return _Feature(name, {"type": type_name, "coordinates": coordinates}, kind)
+            return _Feature(name, {"type": type_name, "coordinates": coordinates}, kind, note=note)
     return None

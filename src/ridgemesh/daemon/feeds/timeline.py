@@ -50,8 +50,8 @@ def _format_csv_row(values: tuple[object, ...]) -> str:
 def describe_event(event: TimelineEvent) -> str:
     """Return its text, followed by its position and other details."""
     details = [] if event.lat is None else [f"{event.lat:.5f}, {event.lon:.5f}"]
-    if event.time_s - event.written_at_s > _WRITTEN_DELAY_S_MIN:
-        details.append(f"written {_format_written_time(event)}")
+    if 0 <= event.written_at_s < event.time_s - _WRITTEN_DELAY_S_MIN:
+        details.append(f"written {_format_local_time(event.written_at_s)}")
     if event.callout_text:
         details.append(f"to “{event.callout_text}”")
     details += ["private"] * event.is_private

@@ -5,11 +5,13 @@ from typing import NamedTuple
 
 from ridgemesh.core.errors import InputError
 from ridgemesh.incident.groups import GroupService
+from ridgemesh.incident.search.photos import PhotoProgress, read_photo, request_photo, send_once
 from ridgemesh.incident.search.records import get_incident_log, log_records, write_fields
 from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.messenger import Messenger
-from ridgemesh.messaging.model import get_notice
+from ridgemesh.messaging.model import COMMAND_RECIPIENT, MessageStatus, PayloadType, TypedPayload, get_notice
 from ridgemesh.messaging.store.groups import list_command_group_messages
+from ridgemesh.messaging.store.payloads import list_sent_payloads
 from ridgemesh.messaging.store.versioned import read_record
 from ridgemesh.messaging.text.compression import compress_text
 from ridgemesh.messaging.versioned.core import VersionedRecord
@@ -18,6 +20,7 @@ from ridgemesh.messaging.versioned.kinds import BriefingField, RecordKind
 BRIEFING_BYTES_MAX = 1000
 PART_BYTES_MAX = 140  # Compressed. A longer group message would be sent to each member separately.
 
+_PHOTO_ID_PREFIX_BYTES = 4
 _PREFIX = "Briefing "
 _HEADING_PATTERN = re.compile(r"Briefing (\d{1,9})(?:, part (\d\d?) of (\d\d?))?( with a photo)?:\n")
 _MISSING_PART_TEXT = " [a part has not arrived yet] "
@@ -71,6 +74,30 @@ def save_briefing(messenger: Messenger, text: str, photo_id: bytes | None, now_s
     log_records(
         log, [[write_fields(context, read_briefing_record(context), {int(k): v for k, v in data.items()})]]
     )
+
+
+def read_briefing_photo(context: MessagingContext, card: Briefing) -> PhotoProgress:
+    if card.photo_id:
+        return read_photo(context.store, card.photo_id, COMMAND_RECIPIENT)
+    payload = _create_photo_request(context, card)
+    requests = list_sent_payloads(context.store, payload.payload_type, payload.data)
+    is_requested = any(r.content == payload and r.status is not MessageStatus.FAILED for r in requests)
+    return PhotoProgress(None, {}, 0, is_requested)
+
+
+def request_briefing_photo(messenger: Messenger, card: Briefing, now_s: float) -> None:
+    if card.photo_id:
+        request_photo(messenger, card.photo_id, COMMAND_RECIPIENT, now_s)
+    else:
+        send_once(messenger, COMMAND_RECIPIENT, _create_photo_request(messenger.context, card), now_s)
+
+
+def _create_photo_request(context: MessagingContext, card: Briefing) -> TypedPayload:
+    """A broadcast omits the photo's id. The request names the photo of the last record, if that is here."""
+    held_id = read_briefing_record(context).get_bytes(BriefingField.PHOTO)
+    is_held = held_id and read_photo(context.store, held_id, COMMAND_RECIPIENT).data
+    prefix = held_id[:_PHOTO_ID_PREFIX_BYTES] if is_held else b""
+    return TypedPayload(PayloadType.BLOB_REQUEST, bytes([card.number % 256]) + prefix)
 
 
 def _format_heading(number: int, index: int, count: int, has_photo: bool) -> str:

@@ -2,7 +2,6 @@
 
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
-from itertools import product
 
 from ridgemesh.crypto.roster import Member, Role
 from ridgemesh.incident.assignments import list_assigned_members
@@ -19,6 +18,7 @@ from ridgemesh.messaging.versioned.notices import list_records
 
 RECORDS_EXPIRY_S = 24 * 3600
 
+_BROADCAST_TIME_S = 60
 _MESSAGE_BYTES_MAX = 400  # One window of fragments. A longer record has a message of its own.
 
 _HeldRecords = dict[tuple[bytes, bytes], VersionedRecord]  # By holder and key.
@@ -84,16 +84,36 @@ class FieldMaps:
         return [self._records[key] for key in sorted(self._list_needed_keys(member) | self._common_keys)]
 
     def send_updates(self, messenger: Messenger, now_s: float) -> None:
-        """Send each handheld the values that it lacks. Its own shapes go first, in a message of their own."""
-        for is_common, member in product((False, True), self._members):
-            needed_keys = self._list_needed_keys(member)
-            keys = (needed_keys | self._held_keys[member.address]) & self._records.keys()
-            records = (
-                self._subtract_held(member, key, self._expected, key in needed_keys or is_common)
-                for key in sorted(keys)
-                if (key in self._common_keys) == is_common
-            )
-            send_records(messenger, member.address, (record for record in records if record.fields), now_s)
+        """Send each handheld the values that it lacks. Its own outlines go first, without their notes."""
+        updates, delayed_members = (
+            {member: self._list_updates(member) for member in self._members},
+            set[Member](),
+        )
+        for is_first in True, False:
+            groups: defaultdict[tuple[bytes, str], list[Member]] = defaultdict(list)
+            for member, records in updates.items():
+                parts = (self._select_fields(record, is_first) for record in records)
+                for data in _generate_payloads(part for part in parts if part.fields):
+                    groups[data, get_team_name(member)].append(member)
+            for (data, _), members in groups.items():
+                # Other traffic to the team would slow its broadcast, or cancel the further copies.
+                delay_s = _BROADCAST_TIME_S * (not delayed_members.isdisjoint(members))
+                payload = TypedPayload(PayloadType.RECORDS, data)
+                if messenger.fanout.send_records(members, payload, RECORDS_EXPIRY_S, now_s, delay_s):
+                    delayed_members.update(members)
+
+    def _list_updates(self, member: Member) -> list[VersionedRecord]:
+        needed_keys = self._list_needed_keys(member)
+        return [
+            self._subtract_held(member, key, self._expected, key in needed_keys or key in self._common_keys)
+            for key in sorted((needed_keys | self._held_keys[member.address]) & self._records.keys())
+        ]
+
+    def _select_fields(self, record: VersionedRecord, is_first: bool) -> VersionedRecord:
+        is_own = record.key not in self._common_keys
+        return record._replace(
+            fields={f: v for f, v in record.fields.items() if is_first == (is_own and f != ShapeField.NOTE)}
+        )
 
     def _list_needed_keys(self, member: Member) -> set[bytes]:
         keys = self._keys_by_team.get(get_team_name(member), set())

@@ -1,21 +1,27 @@
 """The person who carries each handheld, and whether that person is still out."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from enum import StrEnum
 from typing import NamedTuple
 
 from ridgemesh.core.errors import InputError
-from ridgemesh.crypto.roster import Member, Role
+from ridgemesh.crypto.roster import Member, Role, Roster
+from ridgemesh.incident.assignments import list_assigned_members
 from ridgemesh.incident.search.radio_log import LogLine, create_line_record
 from ridgemesh.incident.search.records import clean_line, get_incident_log, log_records, write_fields
 from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.messenger import Messenger
-from ridgemesh.messaging.model import COMMAND_RECIPIENT, OutboxMessage, PayloadType, TypedPayload
+from ridgemesh.messaging.model import COMMAND_RECIPIENT, OutboxMessage, PayloadType, TypedPayload, get_notice
+from ridgemesh.messaging.store.groups import find_last_sent_callout
 from ridgemesh.messaging.store.messages import MessageStore
+from ridgemesh.messaging.store.payloads import list_received_payloads
 from ridgemesh.messaging.store.versioned import merge_record, read_held_records, read_record, read_records
 from ridgemesh.messaging.versioned.codec import encode_records
 from ridgemesh.messaging.versioned.core import AUTHOR_PREFIX_BYTES, Data, Value, VersionedRecord, merge_values
 from ridgemesh.messaging.versioned.kinds import OWN_KEY, PersonField, RecordKind
+from ridgemesh.messaging.versioned.notices import list_records
+
+ROLL_CALL_TEXT = "Roll call"
 
 _TEXT_LENGTH_MAX = 80
 _STATUS_COUNT_MAX = 8
@@ -40,6 +46,7 @@ class Person(NamedTuple):
     status: PersonStatus
     changed_at_s: float
     is_self_reported: bool = False
+    earlier_roll_call_id: bytes = b""  # The radio's answer to it was not this person's in this stay.
 
     @property
     def is_out(self) -> bool:
@@ -56,7 +63,11 @@ def read_people(store: MessageStore) -> dict[bytes, Person]:
         if values := _merge_statuses(record, held.get((address, OWN_KEY))).get_values(PersonField.STATUS):
             texts = map(record.get_text, (PersonField.NAME, PersonField.CONTACT))
             people[address] = Person(
-                next(texts), next(texts), *_parse_status(values[0]), values[0] not in logged
+                next(texts),
+                next(texts),
+                *_parse_status(values[0]),
+                values[0] not in logged,
+                record.get_bytes(PersonField.EARLIER_ROLL_CALL),
             )
     return people
 
@@ -72,7 +83,8 @@ def change_people(
     log, people = get_incident_log(context, "sign people in and out"), read_people(context.store)
     if len(addresses) != 1 and (name, contact) != (None, None):
         raise InputError(f"a name or contact is for one handheld, but {len(addresses)} are given")
-    groups = []
+    groups, roll_call = [], find_last_sent_callout(context.store, ROLL_CALL_TEXT)
+    teams = {member.address: member.team for member in list_assigned_members(context)}
     for member in (_get_handheld(context, address) for address in dict.fromkeys(addresses)):
         before = people.get(member.address, Person("", "", PersonStatus.SIGNED_OUT, 0))
         person = _apply_change(member, before, status, name, contact)._replace(
@@ -85,8 +97,11 @@ def change_people(
         )
         if person.status is not before.status:
             data[PersonField.STATUS] = _encode_status(person.status, person.changed_at_s)
+        if roll_call and (before.status is PersonStatus.SIGNED_OUT or before.name not in ("", person.name)):
+            data[PersonField.EARLIER_ROLL_CALL] = get_notice(roll_call).notice_id
         if person[:3] != before[:3]:
-            line = LogLine(person.changed_at_s, person.status.value, member.call_sign, *person[:2], "")
+            team = teams.get(member.address, member.team)
+            line = LogLine(person.changed_at_s, person.status.value, member.call_sign, *person[:2], "", team)
             groups.append([write_fields(context, record, data), create_line_record(context, line)])
     log_records(log, groups)
 
@@ -103,6 +118,19 @@ def report_own_status(messenger: Messenger, status: PersonStatus, now_s: float) 
     message = messenger.send_message(COMMAND_RECIPIENT, payload, now_s, expiry_s=_REPORT_EXPIRY_S)
     merge_record(context.store, record)
     return message
+
+
+def generate_reported_lines(store: MessageStore, roster: Roster) -> Iterator[LogLine]:
+    """Yield a line without a name for each status that a handheld has reported."""
+    for message in list_received_payloads(store, PayloadType.RECORDS):
+        member = roster.find_record(message.sender)
+        for record in (r for r in list_records(message.content) if r.kind == RecordKind.PERSON):
+            for status, _ in map(_parse_status, record.get_values(PersonField.STATUS)[:1]):
+                if member and member.role is Role.HANDHELD and status in FIELD_STATUSES:
+                    time_s = min(message.written_at_s, message.received_at_s)
+                    yield LogLine(
+                        time_s, status.value, member.call_sign, "", "", member.call_sign, member.team
+                    )
 
 
 def _apply_change(

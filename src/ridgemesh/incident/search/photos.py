@@ -51,9 +51,6 @@ def save_photo(context: MessagingContext, data: bytes) -> bytes:
 
 def read_photo(store: MessageStore, photo_id: bytes, holder: bytes) -> PhotoProgress:
     """Only the parts from `holder` count, and only if together they have the hash `photo_id`."""
-    if not photo_id:  # That of a briefing that was broadcast.
-        requests = list_sent_payloads(store, PayloadType.BLOB_REQUEST)
-        return PhotoProgress(None, {}, 0, any(r.status is MessageStatus.PENDING for r in requests))
     if data := read_record(store, RecordKind.PHOTO, photo_id).get_bytes(0):
         return PhotoProgress(data, {}, 0, False)
     parts, part_count = {}, 0

@@ -1,4 +1,4 @@
-"""What coordinators write down: voice traffic, and each change of a person's status. A line never changes."""
+"""Voice traffic, and each change of a person's status or a shape's team. A line never changes."""
 
 from collections.abc import Iterator
 from contextlib import suppress
@@ -15,6 +15,7 @@ from ridgemesh.messaging.versioned.core import VersionedRecord, create_constant
 from ridgemesh.messaging.versioned.kinds import RecordKind
 
 VOICE_KIND = "voice"
+SHAPE_KIND = "shape"
 
 _ID_BYTES = 8
 _PARTY_LENGTH_MAX = 60
@@ -24,7 +25,10 @@ _TIME_S_MAX = 2**33
 
 
 class LogLine(NamedTuple):
-    """For a status, `kind` is that status, `sender` a call sign, `recipient` a name and `text` a contact."""
+    """For a status, `kind` is that status, `sender` a call sign, `recipient` a name and `text` a contact.
+
+    For a shape, `sender` is its name, `text` its description, and `team` is empty if it has lost its team.
+    """
 
     time_s: float
     kind: str
@@ -32,6 +36,7 @@ class LogLine(NamedTuple):
     recipient: str
     text: str
     logged_by: str
+    team: str = ""
 
 
 def create_line_record(context: MessagingContext, line: LogLine, key: str | None = None) -> VersionedRecord:
@@ -72,6 +77,6 @@ def list_lines(store: MessageStore) -> list[LogLine]:
 def _parse_line(record: VersionedRecord) -> Iterator[LogLine]:
     with suppress(MalformedPacketError):
         match unpack_value(record.get_bytes(0)):
-            case [float(time_s), str(kind), str(sender), str(recipient), str(text), str(author), *_]:
+            case [float(time_s), str(kind), str(sender), str(recipient), str(text), str(author), *rest]:
                 if 0 <= time_s < _TIME_S_MAX:
-                    yield LogLine(time_s, kind, sender, recipient, text, author)
+                    yield LogLine(time_s, kind, sender, recipient, text, author, *map(str, rest[:1]))

@@ -39,7 +39,9 @@ def answer_request(messenger: Messenger, requester: bytes, payload: TypedPayload
             and context.incident_log
         ):
             send_records(messenger, requester, [briefing], now_s)  # A broadcast has omitted the photo's id.
-            request = briefing.get_bytes(BriefingField.PHOTO)
+            held_prefix, request = request[1:], briefing.get_bytes(BriefingField.PHOTO)
+            if held_prefix and request.startswith(held_prefix):
+                return
         answer_photo_request(messenger, requester, request, now_s)
     if payload.payload_type != PayloadType.UPDATE_REQUEST or context.incident_log is None:
         return

@@ -3,7 +3,7 @@
 from functools import partial
 
 from ridgemesh.core.errors import InputError
-from ridgemesh.incident.search.people import PersonStatus, read_people
+from ridgemesh.incident.search.people import ROLL_CALL_TEXT, PersonStatus, read_people
 from ridgemesh.incident.search.records import get_incident_log
 from ridgemesh.messaging.messenger import Messenger
 from ridgemesh.messaging.model import (
@@ -18,7 +18,6 @@ from ridgemesh.messaging.notices import submit_notice
 from ridgemesh.messaging.store.conversations import dismiss_urgent_message
 from ridgemesh.messaging.store.groups import find_own_answer
 
-ROLL_CALL_TEXT = "Roll call"
 ROLL_CALL_EXPIRY_S = 3600
 PRESENT_DELAY_S = 0  # Of the answer.
 

@@ -8,6 +8,7 @@ from typing import NamedTuple
 
 from ridgemesh.core.errors import InputError, NotFoundError
 from ridgemesh.incident.search.geometry import Dimension, Geometry, encode_geometry, parse_geometry
+from ridgemesh.incident.search.radio_log import SHAPE_KIND, LogLine, create_line_record
 from ridgemesh.incident.search.records import clean_line, get_incident_log, log_records, write_fields
 from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.store.messages import MessageStore
@@ -16,6 +17,7 @@ from ridgemesh.messaging.versioned.core import Data, VersionedRecord
 from ridgemesh.messaging.versioned.kinds import RecordKind, ShapeField
 
 NAME_LENGTH_MAX = 40
+NOTE_LENGTH_MAX = 200
 SHAPE_COUNT_MAX = 500
 WIDTH_M_DEFAULT = 20
 WIDTH_M_MAX = 1000
@@ -42,10 +44,15 @@ class Shape(NamedTuple):
     team: str = ""
     width_m: int = WIDTH_M_DEFAULT  # The strip that one searcher sweeps.
     concurrent_teams: tuple[str, ...] = ()  # Another coordinator assigned it to these, unaware of `team`.
+    note: str = ""  # Instructions for the team.
 
     @property
     def is_swept(self) -> bool:
         return self.kind is ShapeKind.SEGMENT and self.geometry.dimension is not Dimension.POINT
+
+    def format_description(self) -> str:
+        width = f" (sweep width {self.width_m} m)" * self.is_swept
+        return ": ".join(filter(None, (self.name + width, self.note)))
 
 
 def parse_shape(record: VersionedRecord) -> Shape | None:
@@ -63,6 +70,7 @@ def parse_shape(record: VersionedRecord) -> Shape | None:
         record.get_text(ShapeField.TEAM),
         width_m if isinstance(width_m, int) and 0 < width_m <= WIDTH_M_MAX else WIDTH_M_DEFAULT,
         tuple(str(value.data) for value in record.list_overridden_values(ShapeField.TEAM)),
+        record.get_text(ShapeField.NOTE),
     )
 
 
@@ -79,7 +87,7 @@ def resolve_shape(store: MessageStore, name: str) -> Shape:
 
 
 def add_shapes(context: MessagingContext, shapes: Sequence[Shape], should_replace: bool) -> list[Shape]:
-    """Save all of `shapes` or none, and return them. One that replaces an outline keeps its other fields."""
+    """Save all of `shapes` or none, and return them. A replaced outline keeps its team, kind and width."""
     log = get_incident_log(context, "change the map")
     existing = {fold_name(shape.name): shape for shape in list_shapes(context.store)}
     named = [s._replace(name=clean_line("name", s.name, NAME_LENGTH_MAX, may_be_empty=False)) for s in shapes]
@@ -90,27 +98,47 @@ def add_shapes(context: MessagingContext, shapes: Sequence[Shape], should_replac
         raise InputError(f"the map already has another outline for {', '.join(changed_names):.300}")
     if (count := len(existing) + previous.count(None)) > SHAPE_COUNT_MAX:
         raise InputError(f"the map would have {count} shapes, exceeding {SHAPE_COUNT_MAX}; remove some")
-    saved = [old._replace(geometry=new.geometry) if old else new for new, old in pairs]
+    saved = [
+        old._replace(geometry=new.geometry, note=new.note or old.note) if old else new for new, old in pairs
+    ]
     log_records(log, [[_write_shape(context, shape, _list_data(shape))] for shape in saved])
     return saved
 
 
 def change_shape(
-    context: MessagingContext, shape: Shape, team: str | None, kind: ShapeKind | None, width_m: int | None
+    context: MessagingContext,
+    shape: Shape,
+    team: str | None,
+    kind: ShapeKind | None,
+    width_m: int | None,
+    note: str | None = None,
 ) -> None:
     """None keeps a field. An empty `team` ends the assignment."""
     log = get_incident_log(context, "change the map")
-    data = _list_data(
-        shape._replace(team=team or "", kind=kind or shape.kind, width_m=width_m or shape.width_m)
+    changed = shape._replace(
+        team=shape.team if team is None else team,
+        kind=kind or shape.kind,
+        width_m=width_m or shape.width_m,
+        note=shape.note if note is None else clean_line("note", note, NOTE_LENGTH_MAX),
     )
-    given = {ShapeField.TEAM: team, ShapeField.KIND: kind, ShapeField.WIDTH_M: width_m}
+    data = _list_data(changed)
+    given = {ShapeField.TEAM: team, ShapeField.KIND: kind, ShapeField.WIDTH_M: width_m, ShapeField.NOTE: note}
     changes = {int(field): data[field] for field, value in given.items() if value is not None}
-    log_records(log, [[_write_shape(context, shape, changes)]])
+    log_records(
+        log, [[_write_shape(context, shape, changes), *_list_assignment_lines(context, shape, changed)]]
+    )
 
 
 def remove_shapes(context: MessagingContext, shapes: Sequence[Shape]) -> None:
     log = get_incident_log(context, "change the map")
-    log_records(log, [[_write_shape(context, shape, {ShapeField.GEOMETRY: None})] for shape in shapes])
+    groups = (
+        [
+            _write_shape(context, s, {ShapeField.GEOMETRY: None}),
+            *_list_assignment_lines(context, s, s._replace(team="")),
+        ]
+        for s in shapes
+    )
+    log_records(log, groups)
 
 
 def fold_name(name: str) -> str:
@@ -124,7 +152,20 @@ def _list_data(shape: Shape) -> dict[int, Data]:
         ShapeField.TEAM: shape.team or None,
         ShapeField.KIND: list(ShapeKind).index(shape.kind) or None,
         ShapeField.WIDTH_M: None if shape.width_m == WIDTH_M_DEFAULT else shape.width_m,
+        ShapeField.NOTE: shape.note or None,
     }
+
+
+def _list_assignment_lines(context: MessagingContext, old: Shape, new: Shape) -> list[VersionedRecord]:
+    """A shape's record has only its present team, so the forms of an earlier period need a log line."""
+    text = new.format_description()
+    if old.team == new.team and not (new.team and text != old.format_description()):
+        return []
+    return [
+        create_line_record(
+            context, LogLine(context.get_utc_s(), SHAPE_KIND, new.name, "", text, "", new.team)
+        )
+    ]
 
 
 def _write_shape(context: MessagingContext, shape: Shape, data: dict[int, Data]) -> VersionedRecord:

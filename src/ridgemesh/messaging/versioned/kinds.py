@@ -66,12 +66,14 @@ class ShapeField(IntEnum):
     TEAM = 1
     KIND = 2
     WIDTH_M = 3
+    NOTE = 4
 
 
 class PersonField(IntEnum):
     NAME = 0
     CONTACT = 1
     STATUS = 2  # Its index, plus 8 times the Unix time of the change.
+    EARLIER_ROLL_CALL = 3  # The notice id of the last one before this person took the radio.
 
 
 class BriefingField(IntEnum):

@@ -3,15 +3,19 @@
 import { postJson } from "./api.js";
 import { createButton, createChip, createElement } from "./dom.js";
 import { formatTime, isRollCall } from "./format.js";
+import { recordSeenMessage } from "./unread.js";
 
 const ARRIVAL_DELAYS_S = { "15 min": 900, "30 min": 1800, "1 h": 3600, "2 h": 7200 };
 
 export function createAnswerButtons(message, ...otherButtons) {
   const noticeId = message.notice_id ?? message.notice.notice_id;
-  if (isRollCall(message))
-    return createButton("button.primary", "I am OK", () => postJson(`/roll-calls/${noticeId}/answer`));
+  const postAnswer = (path, body) => {
+    recordSeenMessage(message);
+    return postJson(`/${path}/${noticeId}/answer`, body);
+  };
+  if (isRollCall(message)) return createButton("button.primary", "I am OK", () => postAnswer("roll-calls"));
   const createAnswerButton = (label, body) =>
-    createButton("button", label, () => postJson(`/received-groups/${noticeId}/answer`, body));
+    createButton("button", label, () => postAnswer("received-groups", body));
   const comingButtons = Object.entries(ARRIVAL_DELAYS_S).map(([label, delayS]) =>
     createAnswerButton(label, { is_coming: true, arrival_delay_s: delayS }),
   );

@@ -44,7 +44,7 @@ function createBanner(className, heading, content, ...actions) {
 
 function createAlarmBanner(alert) {
   const content = [createBannerText(alert.text), createAlertPosition(alert)];
-  return createBanner("alarm", `SOS from ${formatName(alert)}`, content, ...createAlertActions(alert));
+  return createBanner("alarm", `SOS from ${formatPerson({ name: alert.personName, call_sign: formatName(alert) })}`, content, ...createAlertActions(alert));
 }
 
 const isAlertDelayed = ({ error, queuedAtMs }) => error || Date.now() - queuedAtMs > UNSAVED_BANNER_DELAY_MS;
@@ -93,7 +93,10 @@ function createOverdueBanner(people, state) {
 function listBanners(state) {
   const { alerts = [], urgentMessages = [] } = state;
   // Oldest first, so that a new SOS never takes the position of the button that a person is about to press.
-  const openAlerts = alerts.filter((alert) => !alert.is_own && alert.state === "open").reverse();
+  const openAlerts = alerts
+    .filter((alert) => !alert.is_own && alert.state === "open")
+    .map((alert) => ({ ...alert, personName: state.sosNames?.[alert.address] }))
+    .reverse();
   const ownAlert = alerts.find((alert) => alert.is_own && isAlertCurrent(alert));
   const closedAlert = [alerts.find((alert) => alert.is_own)].find(
     (alert) => alert?.state === "closed" && getAgeS(alert.closed_at_s) < CLOSURE_BANNER_LIFETIME_S,

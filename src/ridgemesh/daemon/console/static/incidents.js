@@ -22,6 +22,17 @@ const PAGE_SIZE = 200;
 const UPDATE_INTERVAL_MIN_MS = 3000;
 const IDLE_TIME_RATIO = 20; // The node reads its whole database for a timeline.
 
+const EVENT_LABELS = {
+  callout: "call-out",
+  group: "group message",
+  marker_removal: "marker removed",
+  sos: "SOS",
+  sos_ack: "SOS acknowledged",
+  sos_cancel: "SOS cancelled",
+  sos_close: "SOS closed",
+  sos_open: "SOS open again",
+};
+
 function createStateChip({ closed_at_s: closedAtS, archived_at_s: archivedAtS }) {
   return closedAtS
     ? createChip("neutral", archivedAtS ? "Archived" : "Closed")
@@ -59,7 +70,7 @@ function createOpeningForm() {
 
 function createEventRow(event) {
   const parties = [event.sender, event.recipient].filter(Boolean).join(" → ");
-  const kind = event.kind.replace("_", " ").replace("sos", "SOS");
+  const kind = EVENT_LABELS[event.kind] ?? event.kind.replace("_", " ");
   const details = [
     event.lat !== null && formatCoordinates(event),
     event.delivery,

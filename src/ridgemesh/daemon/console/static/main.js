@@ -23,6 +23,7 @@ import * as sos from "./sos.js";
 import { retryUnsavedAlerts } from "./sos_queue.js";
 import * as teams from "./teams.js";
 import { setHostUptime } from "./timestamps.js";
+import { subtractSeenMessages } from "./unread.js";
 import { renderWarnings } from "./warnings.js";
 
 const VIEW_MODULES = new Map(Object.entries({ messages, map, search, teams, groups, incidents, network, sos }));
@@ -103,6 +104,7 @@ async function refreshState() {
     fetchTeams(),
     fetchFailures(),
   ]);
+  await subtractSeenMessages(conversationList);
   // Members change with the roster and the teams. Only the Teams view shows when each was heard.
   const membersVersion = JSON.stringify([
     status.membership?.roster_number,
@@ -124,6 +126,8 @@ async function refreshState() {
     ownTeam: teamList.own_team,
     outCount: teamList.out_count,
     overduePeople: teamList.overdue_people,
+    sosNames: teamList.sos_names,
+    searchStartS: teamList.search_start_s,
   });
   await network.refreshFaults(status);
 }

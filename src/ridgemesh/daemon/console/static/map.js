@@ -40,6 +40,7 @@ const TRACK_POINT_COUNT_MAX = 3000;
 const TRACK_REUSE_MS = 30_000; // A late single position changes no track report.
 const OVERVIEW_AGE_MAX_S = 86_400;
 const VIEWPORT_STORAGE_KEY = "map-viewport";
+const SHAPE_FIT_OPTIONS = { padding: [40, 40], maxZoom: 17, animate: false };
 const FIT_OPTIONS = { paddingTopLeft: [70, 40], paddingBottomRight: [150, 40], maxZoom: 15, animate: false };
 
 function getTone(position) {
@@ -322,7 +323,7 @@ class MapView {
 
   #fitPositions(positions) {
     if (!positions.length) return;
-    this.#map.fitBounds(L.latLngBounds(positions.map(getLatLng)), FIT_OPTIONS);
+    this.#map.fitBounds(L.latLngBounds(positions.map(getLatLng)), this.#isShowingShapes ? SHAPE_FIT_OPTIONS : FIT_OPTIONS);
     sessionStorage.removeItem(VIEWPORT_STORAGE_KEY);
     this.#shouldFitBounds = false;
   }

@@ -111,7 +111,7 @@ function describeRouter(record, nowS) {
     lines.push(
       `Handhelds: ${report.handheld_count} · airtime: ${report.airtime_percent}%`,
       `Queue: ${report.queue_percent}% · dropped packets: ${report.drop_count}`,
-      `Release ${report.release} · key epoch ${report.key_epoch}`,
+      `Release ${report.release} · district key ${report.key_epoch}`,
       `Started ${formatAge(nowS - report.age_s - report.uptime_s)} · reported ${formatAge(nowS - report.age_s)}`,
     );
   }

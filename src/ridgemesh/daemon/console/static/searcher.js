@@ -41,15 +41,17 @@ function describeUpdate({ request, created_at_s: createdAtS }) {
 }
 
 function createTeamCard({ shapes, view, team, assignment }) {
-  const createShapeLine = (shape) =>
-    createLine(createElement("strong", {}, shape.name), createChip(shape.kind === "segment" ? "info" : "danger", KIND_LABELS[shape.kind]));
+  const createShapeLines = (shape) => [
+    createLine(createElement("strong", {}, shape.name), createChip(shape.kind === "segment" ? "info" : "danger", KIND_LABELS[shape.kind])),
+    createElement("p.text", {}, shape.note),
+  ];
   return createElement(
     "div.card.stack",
     { id: "own-segments" },
     createElement("h2", {}, team ? `Your team: ${team}` : "Your ground"),
     createElement("p.text", {}, assignment),
-    ...shapes.map(createShapeLine),
-    !shapes.length && createElement("small", {}, "You have no segment."),
+    ...shapes.flatMap(createShapeLines),
+    !shapes.some(({ kind }) => kind === "segment") && createElement("small", {}, "You have no segment."),
     createElement(
       "div.fields",
       {},

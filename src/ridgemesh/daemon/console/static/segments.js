@@ -113,14 +113,14 @@ class SegmentView {
   /** It loads in the background, because the first measurement of a day can take many seconds. */
   async #refreshCoverage() {
     const request = this.#coverageRequest;
-    const key = JSON.stringify([getTrackStartS(), this.#shapes.map((shape) => [shape.geometry, shape.kind, shape.width_m])]);
+    const key = JSON.stringify([getTrackStartS(this.#state), this.#shapes.map((shape) => [shape.geometry, shape.kind, shape.width_m])]);
     if (request.isActive || (key === request.key && performance.now() < request.dueAtMs)) return;
     if (key !== request.key) this.#coverage = { segments: [] };
     Object.assign(request, { key, isActive: true });
     try {
       let result;
       do {
-        result = await getJson(`/coverage?since_s=${getTrackStartS()}`);
+        result = await getJson(`/coverage?since_s=${getTrackStartS(this.#state)}`);
         if (!this.#container.isConnected) return;
         const measuredNames = new Set(result.segments.map(({ name }) => name));
         const others = this.#coverage.segments.filter(({ name }) => result.has_more && !measuredNames.has(name));
@@ -170,13 +170,13 @@ class SegmentView {
     const coverages = new Map(this.#coverage.segments.map((coverage) => [coverage.name, coverage]));
     const shapes = this.#shapes.map((shape) => {
       const coverage = shape.width_m && coverages.get(shape.name);
-      const note = coverage && `${formatShare(coverage)} swept`;
-      return { ...shape, coverage, note, isSelected: shape.name === this.#selectedName };
+      const detail = coverage && `${formatShare(coverage)} swept`;
+      return { ...shape, coverage, detail, isSelected: shape.name === this.#selectedName };
     });
     this.#shapeLayer.renderShapes(shapes.map(({ coverage, deliveries, ...shape }) => shape), !this.#form);
     const selected = shapes.filter((shape) => shape.isSelected);
     // The editor's key omits what changes by itself, so that a choice in progress stays.
-    const editorKeys = selected.map(({ name, team, kind, width_m }) => ({ name, team, kind, width_m }));
+    const editorKeys = selected.map(({ name, team, kind, width_m, note }) => ({ name, team, kind, width_m, note }));
     if (JSON.stringify(editorKeys) !== this.#editor.dataset.key) {
       this.#editor.dataset.key = JSON.stringify(editorKeys);
       this.#editor.replaceChildren(createElement("div"), ...editorKeys.map((shape) => this.#createEditor(shape)));
@@ -207,6 +207,7 @@ class SegmentView {
       ),
       shape.team && createElement("div.line.wrap", {}, createElement("p", {}, shape.team), createDeliveryChip(shape)),
       ...shape.concurrent_teams.map((team) => createChip("danger", `Also given to ${team}: save to settle it`)),
+      !shape.isSelected && shape.note && createElement("p.preview", {}, shape.note),
       coverage && createElement("progress", { value: coverage.swept_share }),
       sweep && createElement("small", {}, sweep),
       shape.isSelected && createElement("small", {}, `The outline is within ${shape.error_m} m of the original.`),
@@ -218,8 +219,16 @@ class SegmentView {
     const team = createSelect("Team", [["", "No team"], ...names.map((name) => [name, name])], shape.team ?? "");
     const kind = createSelect("Kind", Object.entries(KIND_LABELS), shape.kind);
     const width = createElement("input", { type: "number", min: 1, max: 1000, required: "", value: shape.width_m });
+    const label = "Instructions";
+    const note = createElement("textarea", { rows: 2, maxlength: 200, placeholder: label, "aria-label": label }, shape.note);
     const saveShape = () =>
-      postJson("/shapes", { name: shape.name, team: team.value, kind: kind.value, width_m: shape.width_m && Number(width.value) });
+      postJson("/shapes", {
+        name: shape.name,
+        team: team.value,
+        kind: kind.value,
+        width_m: shape.width_m && Number(width.value),
+        note: note.value,
+      });
     const removeShape = () =>
       confirm(`Remove ${shape.name} from every map?`) && postJson("/shapes/remove", { names: [shape.name] });
     return createForm(
@@ -227,6 +236,7 @@ class SegmentView {
       saveShape,
       createLine(team, kind),
       shape.width_m && createElement("label.line", {}, createElement("p", {}, "One searcher sweeps, in meters"), width),
+      note,
       createLine(createButton("button", "Remove", removeShape), createElement("button.primary", {}, "Save and send")),
     );
   }

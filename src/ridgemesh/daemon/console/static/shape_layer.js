@@ -6,6 +6,7 @@ import { createElement } from "./dom.js";
 export const KIND_LABELS = { segment: "Segment", hazard: "Hazard", last_seen: "Last seen", reference: "Reference" };
 
 const COLORS = { segment: "#0b57b8", hazard: "#c1121f", last_seen: "#c1121f", reference: "#4b5967" };
+const LABEL_ORDER = ["hazard", "last_seen", "segment", "reference"];
 const LABELLED_SIZE_MIN_PX = 44;
 const LABEL_COUNT_MAX = 80;
 
@@ -25,6 +26,16 @@ function createFigure(shape, pane, interactive) {
   return L.geoJSON(shape.geometry, { pane, interactive, pointToLayer, style: isPoint ? undefined : style });
 }
 
+/** Of two labels that overlap, the earlier one stays. */
+function hideOverlappingLabels(elements) {
+  const shownBoxes = [];
+  for (const [element, box] of elements.map((item) => [item, item.getBoundingClientRect()])) {
+    const overlaps = ({ left, right, top, bottom }) => left < box.right && right > box.left && top < box.bottom && bottom > box.top;
+    if (shownBoxes.some(overlaps)) element.style.visibility = "hidden";
+    else shownBoxes.push(box);
+  }
+}
+
 export class ShapeLayer {
   #map;
   #figures = L.layerGroup();
@@ -42,7 +53,7 @@ export class ShapeLayer {
     map.on("moveend", () => this.#renderLabels());
   }
 
-  /** A shape may have `isSelected`, and a `note` for its label. */
+  /** A shape may have `isSelected`, and a `detail` for its label. */
   renderShapes(shapes, interactive = Boolean(this.#selectShape)) {
     const key = JSON.stringify([shapes, interactive]);
     if (key === this.#renderedKey) return;
@@ -65,10 +76,11 @@ export class ShapeLayer {
       return map.getBounds().intersects(bounds) && (isProminent || isLarge);
     };
     this.#labels.clearLayers();
-    for (const { shape, bounds } of this.#entries.filter(isLabelled).slice(0, LABEL_COUNT_MAX)) {
+    const getRank = ({ shape }) => (shape.isSelected ? -1 : LABEL_ORDER.indexOf(shape.kind));
+    const labels = this.#entries.filter(isLabelled).slice(0, LABEL_COUNT_MAX).map(({ shape, bounds }) => {
       const isPoint = shape.geometry.type.endsWith("Point");
       const prefix = shape.kind === "segment" || shape.kind === "reference" ? "" : `${KIND_LABELS[shape.kind]}: `;
-      const details = [shape.team, shape.note].filter(Boolean).join(" · ");
+      const details = [shape.team, shape.detail].filter(Boolean).join(" · ");
       const html = createElement(
         `div.shape-label.${shape.kind}${isPoint ? ".point" : ""}`,
         {},
@@ -77,6 +89,8 @@ export class ShapeLayer {
       );
       const icon = L.divIcon({ html, className: "", iconSize: [0, 0] });
       L.marker(bounds.getCenter(), { icon, pane: "shape-labels", interactive: false, keyboard: false }).addTo(this.#labels);
-    }
+      return { shape, html };
+    });
+    hideOverlappingLabels(labels.sort((left, right) => getRank(left) - getRank(right)).map(({ html }) => html));
   }
 }

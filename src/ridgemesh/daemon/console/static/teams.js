@@ -27,8 +27,9 @@ const ASSIGNMENT_CHIPS = {
 /** A selection consists of word characters, and a team's name may have any. */
 const encodeName = (name) => `team_${[...new TextEncoder().encode(name)].join("_")}`;
 
-function describeContact({ heard_at_s: heardAtS }) {
-  return heardAtS ? ["Last heard ", createAge(heardAtS)] : ["Never heard"];
+/** Members report to command, so their silence means nothing to a handheld. */
+function describeContact({ heard_at_s: heardAtS }, isCoordinator) {
+  return heardAtS ? ["Last heard ", createAge(heardAtS)] : isCoordinator ? ["Never heard"] : [];
 }
 
 function createReachChip({ call_sign: callSign, reach }, hasName) {
@@ -37,7 +38,7 @@ function createReachChip({ call_sign: callSign, reach }, hasName) {
   return createChip("warning", hasName ? `${callSign}: ${text}` : text);
 }
 
-function createMemberRow(member) {
+function createMemberRow(member, isCoordinator) {
   const assignmentChip = ASSIGNMENT_CHIPS[member.assignment_status];
   return createElement(
     "div.row",
@@ -50,9 +51,9 @@ function createMemberRow(member) {
     createElement(
       "div.line.wrap",
       {},
-      createElement("small", {}, ...describeContact(member)),
+      createElement("small", {}, ...describeContact(member, isCoordinator)),
       member.has_sos && createChip("danger", "SOS"),
-      member.state === "overdue" && createChip("warning", "Silent"),
+      isCoordinator && member.state === "overdue" && createChip("warning", "Silent"),
       createReachChip(member, false),
       assignmentChip && createChip(...assignmentChip),
       ...member.concurrent_teams.map((name) => createChip("danger", `Also ordered to ${name || "its usual team"}`)),
@@ -60,27 +61,29 @@ function createMemberRow(member) {
   );
 }
 
-function createSummary(team) {
+function createSummary(team, isCoordinator) {
   const { tone, label } = STATES[team.state];
   const untoldCount = team.members.filter((member) => member.assignment_status in ASSIGNMENT_CHIPS).length;
   const sosNames = team.members.filter((member) => member.has_sos).map((member) => member.call_sign);
   const count = team.member_count + Boolean(team.ownCallSign); // The node counts only the others.
   const hasConflict = team.concurrent_assignments.length || team.members.some((m) => m.concurrent_teams.length);
   const memberCount = `${count} member${count === 1 ? "" : "s"}`;
+  const contact = describeContact(team, isCoordinator);
   return createElement(
     "summary",
     {},
-    createLine(createElement("h2", {}, team.name), createChip(tone, label)),
+    createLine(createElement("h2", {}, team.name), isCoordinator ? createChip(tone, label) : team.ownCallSign && createChip("info", "Your team")),
     createElement("p.text", {}, team.assignment),
     ...team.concurrent_assignments.map(({ assignment, sent_by: author }) =>
       createElement("p.text", {}, `Not in force, from ${author ?? "another coordinator"}: ${assignment}`),
     ),
-    createElement("small", {}, ...describeContact(team), ` · ${memberCount} ›`),
+    createElement("small", {}, ...contact, `${contact.length ? " · " : ""}${memberCount} ›`),
     createElement(
       "div.line.wrap.notes",
       {},
       ...sosNames.map((name) => createChip("danger", `SOS from ${name}`)),
-      team.state === "active" &&
+      isCoordinator &&
+        team.state === "active" &&
         team.overdue_member_count &&
         createChip("warning", `${team.overdue_member_count} silent`),
       ...team.members.map((member) => createReachChip(member, true)),
@@ -116,9 +119,9 @@ function createTeamList(state) {
     const card = createElement(
       "details.card",
       { toggle },
-      createSummary(team),
+      createSummary(team, isCoordinator),
       team.ownCallSign && createElement("div.row", {}, createElement("strong", {}, `${team.ownCallSign} (you)`)),
-      ...team.members.map(createMemberRow),
+      ...team.members.map((member) => createMemberRow(member, isCoordinator)),
       isCoordinator && team.members[0]?.team && createElement("div.stack", {}, editLink),
     );
     card.open = expandedNames.get(team.name);
@@ -138,7 +141,7 @@ function createTeamList(state) {
       const name = member.team || member.call_sign;
       membersByTeam.set(name, [...(membersByTeam.get(name) ?? []), member]);
     }
-    const getRank = (team) => (team.name === state.ownAssignment?.notice.team ? -1 : STATES[team.state].rank);
+    const getRank = (team) => (isCoordinator ? STATES[team.state].rank : Number(!team.ownCallSign));
     const teams = state.teams
       .map((team) => ({
         ...team,

@@ -7,7 +7,15 @@ import { getNodeTimeS } from "./format.js";
 
 const HOUR_S = 3600;
 const UNITS_PER_DEGREE = 100_000;
-const PERIODS_H = { 0: "No tracks", 2: "Tracks: 2 h", 6: "Tracks: 6 h", 24: "Tracks: 24 h", 72: "Tracks: 3 days" };
+const SEARCH_PERIOD = -1; // The open incident, or else a day.
+const PERIODS_H = [
+  [SEARCH_PERIOD, "Tracks: this search"],
+  [2, "Tracks: 2 h"],
+  [6, "Tracks: 6 h"],
+  [24, "Tracks: 24 h"],
+  [72, "Tracks: 3 days"],
+  [0, "No tracks"],
+];
 const STORAGE_KEY = "track-period";
 const STEP_MIN_PX = 3; // A nearer fix adds nothing to the drawing.
 const DRAWING_TIME_MS_MAX = 20; // Before the page may respond again.
@@ -18,11 +26,12 @@ const chunks = new Map(); // By member and hour.
 let cursor = "";
 let fetchedSinceS = Infinity;
 
-const getPeriodH = () => Number(localStorage.getItem(STORAGE_KEY) ?? 24);
+const getPeriodH = () => Number(localStorage.getItem(STORAGE_KEY) ?? SEARCH_PERIOD);
 
 /** Return the Unix time from which tracks are shown. The node keeps them by whole hours. */
-export function getTrackStartS() {
-  return Math.max(0, Math.floor(getNodeTimeS() / HOUR_S - (getPeriodH() || 24)) * HOUR_S);
+export function getTrackStartS(state) {
+  const startS = getPeriodH() > 0 ? getNodeTimeS() - getPeriodH() * HOUR_S : state.searchStartS;
+  return Math.max(0, Math.floor(startS / HOUR_S) * HOUR_S);
 }
 
 /** Return the points of a line in Web Mercator, as x and y from 0 to 1, and extend `box` to them. */
@@ -72,7 +81,7 @@ export class TrackLayer {
       this.#restartDrawing();
       dispatchEvent(new Event("refresh"));
     };
-    const options = Object.entries(PERIODS_H).map(([hours, label]) => new Option(label, hours));
+    const options = PERIODS_H.map(([hours, label]) => new Option(label, hours));
     this.control = createElement("select.track-period", { "aria-label": "Tracks", change }, ...options);
     this.control.value = getPeriodH();
     const pane = map.createPane("all-tracks");
@@ -87,7 +96,7 @@ export class TrackLayer {
 
   /** Start to fetch the changes, so that a day of tracks delays nothing else. It throws the last fetch's error. */
   refreshTracks() {
-    if (this.#startS !== getTrackStartS()) this.#restartDrawing();
+    if (this.#startS !== getTrackStartS(this.#state)) this.#restartDrawing();
     this.#request ??= this.#fetchChanges()
       .then(
         () => (this.#error = null),
@@ -103,9 +112,9 @@ export class TrackLayer {
   }
 
   async #fetchChanges() {
-    for (let hasMore = getPeriodH() > 0; hasMore && this.#map; ) {
-      if (getTrackStartS() < fetchedSinceS) cursor = "";
-      fetchedSinceS = getTrackStartS();
+    for (let hasMore = getPeriodH() !== 0; hasMore && this.#map; ) {
+      if (getTrackStartS(this.#state) < fetchedSinceS) cursor = "";
+      fetchedSinceS = getTrackStartS(this.#state);
       const [sinceS, requestedCursor] = [fetchedSinceS, cursor];
       const page = await getJson(`/tracks?since_s=${sinceS}&cursor=${cursor}`);
       if (!this.#map || cursor !== requestedCursor) return;
@@ -124,7 +133,7 @@ export class TrackLayer {
     Object.assign(canvas.style, { width: `${size.x}px`, height: `${size.y}px` });
     L.DomUtil.setPosition(canvas, map.containerPointToLayerPoint([0, 0]));
     this.#view = { size, origin, scale: 256 * 2 ** map.getZoom() };
-    this.#startS = getTrackStartS();
+    this.#startS = getTrackStartS(this.#state);
     for (const [key, { startS }] of chunks) if (startS < this.#startS) chunks.delete(key);
     fetchedSinceS = Math.max(fetchedSinceS, this.#startS);
     this.#queue = [];

@@ -34,7 +34,7 @@ function listWarnings({ custody, membership, messages, radio, uplink, daemon, in
       tone: "warning",
     },
     logState === "alone" && {
-      text: "No other coordinator answers. Anything that only they received is missing here.",
+      text: "No other coordinator answers. You have what the gateways have stored.",
       occurrence: getOutageOccurrence(daemon),
     },
     messages.database_recoveries && {
