@@ -6,31 +6,19 @@ from collections import defaultdict
 from collections.abc import Iterable
 from itertools import chain, takewhile
 from operator import sub
-from typing import NamedTuple
 
 import msgspec
 
 from ridgemesh.messaging.store import tracks
 from ridgemesh.messaging.store.messages import MessageStore
 from ridgemesh.messaging.store.tracks import ReportSummary
-from ridgemesh.messaging.track_lines import GAP_S, TrackClock
+from ridgemesh.messaging.track_lines import GAP_S, HOUR_S, TrackChunk, TrackClock
 from ridgemesh.messaging.track_report import FIX_INTERVAL_S, TrackFix
 
-HOUR_S = 3600
 RETENTION_S = 7 * 24 * HOUR_S
 UNITS_PER_DEGREE = 100_000
 
 _ROW_COUNT_PER_STEP = 200
-
-
-class TrackChunk(NamedTuple):
-    """One member's fixes in the hour from Unix time `start_s`, and those that continue its last line."""
-
-    address: bytes
-    start_s: int
-    version: int
-    values: "array[int]"  # For each fix: the seconds from `start_s`, and its latitude and longitude in units.
-    lines_json: bytes = b"[]"  # As `GET /tracks` returns them. A day of 600 tracks takes 0.5 s to encode.
 
 
 def _encode_lines(values: "array[int]") -> bytes:

@@ -1,6 +1,7 @@
 """Merges one sender's reports into a track, and breaks that at its gaps."""
 
 import heapq
+from array import array
 from collections.abc import Iterable, Iterator
 from operator import attrgetter
 from typing import NamedTuple
@@ -8,6 +9,7 @@ from typing import NamedTuple
 from ridgemesh.messaging.model import Location
 from ridgemesh.messaging.track_report import TrackFix, parse_trail
 
+HOUR_S = 3600
 # Nobody knows the route between two fixes that are further apart than this.
 GAP_S = 120
 # Single positions are minutes apart, and their line shows only the rough route.
@@ -35,6 +37,18 @@ class StoredReport(NamedTuple):
     point: Point  # The newest fix. Its time is corrected if a clock is evidently wrong.
     sender_time_s: float
     trail: bytes | None  # None for a single position.
+
+
+class TrackChunk(NamedTuple):
+    """One member's fixes in the hour from Unix time `start_s`, and those that continue its last line."""
+
+    address: bytes
+    start_s: int
+    version: int
+    values: (
+        "array[int]"  # For each fix: the seconds from `start_s`, latitude and longitude in 0.00001 degree.
+    )
+    lines_json: bytes = b"[]"  # As `GET /tracks` returns them. A day of 600 tracks takes 0.5 s to encode.
 
 
 class TrackClock:

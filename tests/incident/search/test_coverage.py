@@ -6,7 +6,7 @@ import pytest
 from ridgemesh.incident.search.coverage import CoverageMeter
 from ridgemesh.incident.search.geometry import Dimension, Geometry
 from ridgemesh.incident.search.shapes import Shape, ShapeKind
-from ridgemesh.incident.track_index import TrackChunk
+from ridgemesh.messaging.track_lines import TrackChunk
 
 # At the equator, 900 units of longitude are 1,002 m, and 452 of latitude are 500 m.
 RECTANGLE = [(0, 0), (0.009, 0), (0.009, 0.00452), (0, 0.00452)]

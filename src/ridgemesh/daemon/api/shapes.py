@@ -19,7 +19,8 @@ from ridgemesh.incident.search.field_maps import FieldMaps, get_team_name, list_
 from ridgemesh.incident.search.geometry import Geometry
 from ridgemesh.incident.search.records import get_incident_log
 from ridgemesh.incident.search.shapes import Shape, ShapeKind
-from ridgemesh.incident.track_index import HOUR_S, RETENTION_S
+from ridgemesh.incident.track_index import RETENTION_S
+from ridgemesh.messaging.track_lines import HOUR_S
 from ridgemesh.node.names import match_team
 from ridgemesh.node.validation import Text
 

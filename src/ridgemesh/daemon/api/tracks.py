@@ -13,10 +13,11 @@ from ridgemesh.core.errors import StorageError
 from ridgemesh.daemon.api.http_server import HttpServer
 from ridgemesh.daemon.api.request_schema import SinceQuery
 from ridgemesh.daemon.api.validation import parse_query
-from ridgemesh.incident.track_cache import TrackCache, read_inbox_mark
-from ridgemesh.incident.track_index import HOUR_S, RETENTION_S, TrackChunk, TrackIndex
+from ridgemesh.incident.track_index import RETENTION_S, TrackIndex
 from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.store.incidents import list_incidents
+from ridgemesh.messaging.store.track_cache import TrackCache, read_inbox_mark
+from ridgemesh.messaging.track_lines import HOUR_S, TrackChunk
 
 _INDEXING_TIME_S_MAX = 0.25  # For one request.
 _PAGE_BYTES_MAX = 2**21

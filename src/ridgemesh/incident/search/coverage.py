@@ -14,8 +14,8 @@ import shapely
 from ridgemesh.incident.search.geometry import Dimension
 from ridgemesh.incident.search.planar import project_geometry
 from ridgemesh.incident.search.shapes import Shape
-from ridgemesh.incident.track_index import HOUR_S, UNITS_PER_DEGREE, TrackChunk
-from ridgemesh.messaging.track_lines import GAP_S
+from ridgemesh.incident.track_index import UNITS_PER_DEGREE
+from ridgemesh.messaging.track_lines import GAP_S, HOUR_S, TrackChunk
 
 SAMPLE_COUNT = 4000
 SWEEP_SPEED_MAX_M_PER_S = 3.0  # Nobody searches from a faster vehicle or an aircraft.

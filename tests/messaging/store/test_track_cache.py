@@ -4,11 +4,12 @@ from contextlib import closing
 
 import pytest
 
-from ridgemesh.incident.track_cache import InboxMark, TrackCache, read_inbox_mark
-from ridgemesh.incident.track_index import HOUR_S, TrackChunk, TrackIndex
+from ridgemesh.incident.track_index import TrackIndex
 from ridgemesh.messaging.model import InboxMessage, Location
 from ridgemesh.messaging.store.database import open_database
 from ridgemesh.messaging.store.messages import MessageStore
+from ridgemesh.messaging.store.track_cache import InboxMark, TrackCache, read_inbox_mark
+from ridgemesh.messaging.track_lines import HOUR_S, TrackChunk
 from ridgemesh.messaging.track_report import TrackFix, create_track_report
 
 START_S = 1_800_000_000

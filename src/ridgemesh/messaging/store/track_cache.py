@@ -11,8 +11,8 @@ from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 from typing import NamedTuple
 
-from ridgemesh.incident.track_index import HOUR_S, TrackChunk
 from ridgemesh.messaging.store.messages import MessageStore
+from ridgemesh.messaging.track_lines import HOUR_S, TrackChunk
 
 _FORMAT = 1
 _SCHEMA = """
