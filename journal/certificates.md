@@ -116,7 +116,9 @@ A relay has no clock and no mailbox, so a command is a challenge and a signed re
 
 A gateway is confirmed over its uplink, so a radio setting that cuts off only its subtree is kept. It can still be commanded back.
 
-## What fails with the switch on
+## What failed with the switch on
+
+This was the state before [certificates-by-default.md](certificates-by-default.md).
 
 45 of 3,895 quick and interoperation tests fail only with it, without the console's. An earlier run of the slow tests of provisioning and cells had 35 failures in 108. The other slow tests have not run with it.
 
@@ -129,7 +131,7 @@ A gateway is confirmed over its uplink, so a radio setting that cuts off only it
 | The overloaded owner of `test_command_transport` | A retry comes 80 ms before the queue opens, so the proof takes 10.3 s instead of 9.1 s, against a limit of 10 s. |
 | The large cell of `test_large_districts` | Timing. Not traced. |
 
-These are open in the product:
+These were open in the product:
 
 - An SOS without the district key is not carried. So a returning handheld misses 120 s in cells, and an expired guest's SOS reaches nobody.
 - An expired guest that lacks the newest key hears of its renewal only from a file. So does a relay that missed the serial addition of another relay.
@@ -140,10 +142,3 @@ These are open in the product:
 - Replaced certificates are archived but not replicated, so a new coordinator cannot name the sender of an old message from a reused address.
 - The first broadcast of a certified coordinator causes a lookup from every handheld. In cells, one broadcast answer would serve them all.
 - An authority that is restored from an old backup can still issue a key epoch twice, as with the serial roster.
-
-## Next
-
-1. Have someone else review the invariants, and attack real processes. The formats are free to change until a certificate is issued in the field.
-2. Port the tests above, and turn the switch on.
-3. Find what a key replacement costs a district without founders, by airtime for each type of update frame.
-4. Fold each subclass into its base. Delete update chunks, early grants, `revocation_pages.py`, abandonments, the serial merge and the spare roster.

@@ -316,7 +316,7 @@ Their author lists these. Another model read the changes up to d38ca3bc, and fou
 
 # Certificates as the only mechanism
 
-[certificates.md](certificates.md) has the reasons. The tests are in `tests/provisioning/` unless stated. Rows in bold changed their meaning, and another model has read them. It asked for the remaining expected failure and the old links, and calls the refused first use of a call sign a regression.
+[certificates-by-default.md](certificates-by-default.md) has the reasons. The tests are in `tests/provisioning/` unless stated. Rows in bold changed their meaning, and another model has read them. It asked for the remaining expected failure and the old links, and calls the refused first use of a call sign a regression.
 
 | Deleted | Its mechanism |
 | --- | --- |
@@ -326,7 +326,7 @@ Their author lists these. Another model read the changes up to d38ca3bc, and fou
 
 | Ported | Change |
 | --- | --- |
-| Seven expected failures | They pass unchanged: `added_while_the_handheld_was_off[60]`, `routine_text_after_separate_revocations[4]`, `additions_and_separate_revocations[4]`, `restored_authority_issues`, `busy_chain_of_relays`, and `refuses_every_write` with the statement's number. For `two_histories`, see below. |
+| Six expected failures | They pass unchanged: `added_while_the_handheld_was_off[60]`, `routine_text_after_separate_revocations[4]`, `additions_and_separate_revocations[4]`, `restored_authority_issues`, `busy_chain_of_relays`, and `refuses_every_write` with the statement's number. |
 | **`test_forks.py`: `two_histories`** | The second history is a backup, with its own addresses, as `district backup` makes it. A copy by hand still conflicts, and stays an expected failure. |
 | **`test_key_convergence.py`: `abandoned_history`, now `another_history`** | Nothing is abandoned. Both coordinators must raise `forked_roster`, instead of one `abandoned_roster`. |
 | **`test_forks.py`: `fork_is_reported…`, both** | Additions of handhelds no longer fork, so the simulated second history also replaces the key. The added coordinator needs no repair. A new test has the fork of an earlier release. |
