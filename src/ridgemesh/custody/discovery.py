@@ -36,6 +36,7 @@ _EMERGENCY_DELAY_MAX_S = 60.0  # An audible relay may lack an uplink, or be unab
 _PROBE_INTERVAL_MIN_S, _PROBE_INTERVAL_GROWTH = 12.0, 1.5
 _EMERGENCY_PROBE_INTERVAL_S, _BUNDLE_PROBE_INTERVAL_S, _IDLE_PROBE_INTERVAL_S = 30.0, 90.0, 240.0
 _FIRST_IDLE_PROBE_S = 30.0
+_SEARCH_REQUEST_INTERVAL_S = 10.0
 # By the hop count of the handheld that offers. The better route answers first, and silences the others.
 _OFFER_DELAY_RANGES_S = (0.3, 4.0), (3.0, 7.0), (4.0, 12.0), (4.0, 12.0)
 _SMALL_CROWD_COUNT = 8  # In a larger one, a source soon hears enough carriers without their offers.
@@ -203,6 +204,10 @@ class PeerDiscovery:
             self.timer_s = start_s
         else:
             self.timer_s = min(self._register(now_s), self._probe(demand, now_s))
+            is_unrouted = self._links.hop_count == NO_ROUTE and now_s >= self.isolation_start_s
+            if demand.has_emergency and is_unrouted and self._has_routine_bundles:
+                self._radio.expedite_search(now_s)
+                self.timer_s = min(self.timer_s, now_s + _SEARCH_REQUEST_INTERVAL_S)
 
     def _get_start_s(self, demand: Demand) -> float:
         """Return when a handheld without a route may start to probe and to register."""

@@ -41,7 +41,7 @@ _UPLOAD_WINDOW, _CELL_UPLOAD_WINDOW = 2, 5
 _RECEIPT_DELAY_S = 40.0  # A message that has been passed on by then needs no receipt to the network.
 _DETOUR_ATTEMPT_COUNT = 3
 _LOW_DUTY_COPY_COUNT, _LOW_DUTY_RECEIPT_TIMEOUT_S = 2, 180.0
-_RECEIPT_TIMEOUT_S, _EMERGENCY_RECEIPT_TIMEOUT_S = 75.0, 30.0
+_RECEIPT_TIMEOUT_S, _EMERGENCY_RECEIPT_TIMEOUT_S = 75.0, 20.0
 # From a handover until a message that is still unproven is handed over again.
 _RETRY_GROWTH = 1.5
 _RETRY_INTERVAL_S, _EMERGENCY_RETRY_INTERVAL_S = 150.0, 40.0

@@ -43,6 +43,7 @@ _CHANNEL_NOTICE_COUNT = 3
 _CROWD_MEMORY_S = 900.0
 _REPLY_COUNT_MAX = 32
 _INVITATION_INTERVAL_S, _INVITATION_TIMEOUT_S = 8.0, 60.0
+_OFFER_LIFETIME_S = 30.0  # Invitations follow an offer for this long, because the first request may be lost.
 _OPENING_DELAY_S, _OPENING_S = 1.0, 1.8  # The delay is random, so that carrier sense separates the senders.
 
 
@@ -111,7 +112,7 @@ class NeighborLinks:
         self._sequence = 0
         self._queued_s = self._queue_delay_s = 0.0  # The latter is a moving average.
         self._dependents_channel, self._notice_count = -1, 0  # Where they listen, or -1 without any.
-        self._sent_s = self._budget_ready_s = -math.inf
+        self._sent_s = self._budget_ready_s = self._offered_s = -math.inf
         self._airtime_share = min(
             SIDE_AIRTIME_SHARE if radio.has_side_channel else AIRTIME_SHARE,
             parameters.duty_cycle_percent / 200,
@@ -238,7 +239,7 @@ class NeighborLinks:
 
         Return when that is next due.
         """
-        if not any(
+        if now_s > self._offered_s + _OFFER_LIFETIME_S and not any(
             o.is_dependent and now_s < o.verified_s + _CROWD_MEMORY_S for o in self._neighbors.values()
         ):
             self._dependents_channel = -1
@@ -293,6 +294,8 @@ class NeighborLinks:
             self._replies.remove(reply)
             self._transmit_packet(reply.packet, reply.channel, reply.is_emergency, now_s)
             self._queued_reply = reply
+            if reply.packet.peer_type is PeerType.OFFER and self._radio.is_intermittent:
+                self._offered_s = now_s
 
     def _uses_side_channel(self, neighbor: PeerNeighbor) -> bool:
         return self._radio.is_intermittent or neighbor.opening_s > -math.inf or neighbor.channel != 0

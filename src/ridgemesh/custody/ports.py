@@ -68,6 +68,9 @@ class NeighborRadio(Protocol):
     def follow_channel(self, channel: int | None, cell_channel: int | None) -> None:
         """Listen on the `channel` of an upstream, or with None on the default one."""
 
+    def expedite_search(self, now_s: float) -> None:
+        """Look for a relay without long pauses, for the next minute."""
+
     def is_connected(self, now_s: float) -> bool:
         """Return whether a relay with an uplink is in range."""
 

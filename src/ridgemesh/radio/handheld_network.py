@@ -4,6 +4,7 @@ from typing import Any
 
 from ridgemesh.core.payloads import is_outsider_contact
 from ridgemesh.core.radio_packet import (
+    UPLINK_ADDRESS,
     Packet,
     PacketKind,
     is_for_outsider,
@@ -15,6 +16,8 @@ from ridgemesh.radio.access.interface import ChannelAccess, RadioParts
 from ridgemesh.radio.link.queue import compute_digest
 from ridgemesh.radio.network import RadioNetwork
 from ridgemesh.radio.routing.handheld import HandheldRouter
+
+_EXPEDITED_BACKOFF_S, _EXPEDITED_SEARCH_S = 14.0, 60.0
 
 
 class HandheldNetwork(RadioNetwork):
@@ -73,6 +76,13 @@ class HandheldNetwork(RadioNetwork):
         if isinstance(self._access, VisitingCellAccess):
             self._access.side.upstream_frequency = self._find_frequency(channel)
             self._access.side.upstream_cell_frequency = self._find_frequency(cell_channel)
+
+    def expedite_search(self, now_s: float) -> None:
+        """Look for a relay without long pauses, for the next minute."""
+        self._router.solicitor.reset_backoff(_EXPEDITED_BACKOFF_S * self._context.time_scale)
+        self.can_reach(UPLINK_ADDRESS, now_s)
+        if isinstance(self._access, VisitingCellAccess):
+            self._access.expedited_until_s = now_s + _EXPEDITED_SEARCH_S
 
     def _find_frequency(self, channel: int | None) -> int | None:
         return channel if channel in range(self._context.parameters.frequency_count) else None

@@ -14,6 +14,7 @@ from ridgemesh.radio.wire.frame import Frame
 
 # Handhelds that wait for the same frame to end would collide. The one with the cell has the least time.
 _CELL_PERSISTENCE, _PERSISTENCE = 255, 39
+_EXPEDITED_CONTENTION_S = 8.0
 
 
 class VisitingCellAccess(HandheldCellAccess):
@@ -23,6 +24,7 @@ class VisitingCellAccess(HandheldCellAccess):
         self._peer_sweep = BroadcastSweep(parts, self._modem, is_for_custody=True)
         self._cell_frame_s = -math.inf
         self._search_step_count = 0
+        self.expedited_until_s = -math.inf  # Until then, one search follows another if it knows of cells.
         self._is_delegating = False  # The base class repeats its steps until `get_timer` is in the future.
 
     @property
@@ -74,6 +76,18 @@ class VisitingCellAccess(HandheldCellAccess):
             if due_s < math.inf and self._parts.link.emergency_due_s == math.inf:
                 due_s = max(due_s, self._parts.transceiver.relay_frame_s + SEARCH_PRIORITY_S)
         return due_s if due_s == math.inf else max(due_s, self._modem.free_s, self._contention_end_s)
+
+    def _is_expedited(self, now_s: float) -> bool:
+        return now_s < self.expedited_until_s and bool(self._table.cells)
+
+    def _schedule_search(self, now_s: float) -> None:
+        super()._schedule_search(now_s)
+        if self._is_expedited(now_s):
+            self._search_due_s = now_s + _EXPEDITED_CONTENTION_S
+
+    def _get_search_interval_limit_s(self, now_s: float) -> float:
+        is_expedited = self._is_expedited(now_s) and not self._get_live_parent(now_s)
+        return 0.0 if is_expedited else super()._get_search_interval_limit_s(now_s)
 
     def _is_sending(self) -> bool:
         entries = self._parts.link.queue.list_entries()
