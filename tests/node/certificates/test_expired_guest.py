@@ -63,6 +63,14 @@ def test_revocation_ends_the_emergencies():
     assert not list_sos_alerts(district.nodes["coordinator0"])
 
 
+def test_idle_guest_that_was_renewed_gets_the_next_key():
+    district, node, guest = create_expired_guest()
+    district.issuer.certify_member(guest, expiry_s=district.utc_s + 9000)
+    district.revoke_members()
+    district.simulation.wait_until(lambda: node.host.membership.key_epoch == 1, 900)
+    assert district.get_admission("handheld0")["state"] == "guest"
+
+
 def test_gateway_limits_the_rate_of_emergencies():
     district, _, guest = create_expired_guest()
     node, packets, duration_s = district.nodes["gateway0"], [], 300

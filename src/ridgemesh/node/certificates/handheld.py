@@ -133,6 +133,8 @@ class CertifiedHandheldNode(HandheldNode):
         for address in list(filter(get_member, self._lookups.keys() - {self._short_address})):
             del self._lookups[address]
         self._fetch_members(self._list_coordinators, now_s)
+        if not self.updater.is_key_recipient and self.updater.roster.is_expired(self._short_address):
+            self._add_lookups({self._short_address}, now_s)  # A renewal would entitle it to the new key.
         for item in list(self._held_packets):
             packet, addresses, received_s = item
             if all(map(get_member, addresses)):
