@@ -320,3 +320,16 @@ def test_bundle_for_a_departed_member_is_repeated_at_growing_intervals():
     start_s = simulation.scheduler.now_s
     simulation.advance_time(1200)
     assert sum(at_s >= start_s and name == rim.name for at_s, name, *_ in list_peer_frames(simulation)) <= 14
+
+
+@pytest.mark.slow
+def test_sos_at_a_boot_leaves_time_for_the_search_for_a_cell():
+    links = create_chain("relay0", "handheld1")
+    simulation = create_canyon(
+        extra_links=links, radio={"frequency_count": 8}, given_plan=True, startup_s=900
+    )
+    handheld = simulation.handhelds[1]
+    simulation.crash_node(handheld)
+    simulation.restart_node(handheld)
+    wait_for_delivery(simulation, handheld, submit_message(simulation, handheld, "sos"))
+    assert list_peer_frames(simulation) == []

@@ -36,7 +36,7 @@ _EMERGENCY_DELAY_MAX_S = 60.0  # An audible relay may lack an uplink, or be unab
 _PROBE_INTERVAL_MIN_S, _PROBE_INTERVAL_GROWTH = 12.0, 1.5
 _EMERGENCY_PROBE_INTERVAL_S, _BUNDLE_PROBE_INTERVAL_S, _IDLE_PROBE_INTERVAL_S = 30.0, 90.0, 240.0
 _FIRST_IDLE_PROBE_S = 30.0
-_SEARCH_REQUEST_INTERVAL_S = 10.0
+_SEARCH_REQUEST_INTERVAL_S, _SEARCH_STEP_S = 10.0, 11.0  # The latter is for each frequency.
 # By the hop count of the handheld that offers. The better route answers first, and silences the others.
 _OFFER_DELAY_RANGES_S = (0.3, 4.0), (3.0, 7.0), (4.0, 12.0), (4.0, 12.0)
 _SMALL_CROWD_COUNT = 8  # In a larger one, a source soon hears enough carriers without their offers.
@@ -82,6 +82,8 @@ class PeerDiscovery:
             SEARCH_PRIORITY_S if radio.has_side_channel else _SILENCE_S * compute_time_scale(parameters)
         )
         self._has_routine_bundles = parameters.allows_overtaking  # A low duty cycle allows only emergencies.
+        # An emergency leaves time for one search, which its probes would interrupt.
+        self._search_s = _SEARCH_STEP_S * parameters.frequency_count * radio.has_side_channel
         self._boot_s = self._connected_s = now_s
         self.isolation_start_s = self._boot_end_s  # Infinite while a relay is in range.
         self.timer_s = math.inf
@@ -214,7 +216,7 @@ class PeerDiscovery:
         if not self._has_routine_bundles:
             start_s = max(self._radio.relay_frame_s + _LOW_DUTY_SILENCE_S, self._boot_end_s)
             return start_s if demand.has_emergency else math.inf
-        emergency_start_s = min(
+        emergency_start_s = self._search_s + min(
             max(self._radio.relay_frame_s, self._boot_s) + _EMERGENCY_SILENCE_S,
             self._connected_s + _EMERGENCY_DELAY_MAX_S,
         )
