@@ -523,8 +523,8 @@ class MessageStore:
         return self.execute_statement(statement, *values.values())
 
     def enlarge_cache(self) -> None:
-        """Use 16 MiB. A merge of the log touches a random leaf of several indexes, and journals each."""
-        for setting in "cache_size=-16384", "temp_store=MEMORY":
+        """Use 16 MiB of memory and of WAL. Each merged entry touches a random leaf of several indexes."""
+        for setting in "cache_size=-16384", "temp_store=MEMORY", "wal_autocheckpoint=4000":
             self.execute_statement(f"PRAGMA {setting}")
 
     def count_changes(self) -> int:

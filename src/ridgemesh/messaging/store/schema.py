@@ -529,4 +529,8 @@ MIGRATIONS = (
         PRIMARY KEY (stream_number, sequence)
     ) WITHOUT ROWID;
     """,
+    # Only the digest log read this index, which costs a page write for each entry.
+    """
+    DROP INDEX IF EXISTS incident_log_digests;
+    """,
 )
