@@ -316,7 +316,7 @@ Their author lists these. Another model read the changes up to d38ca3bc, and fou
 
 # Certificates as the only mechanism
 
-[certificates-by-default.md](certificates-by-default.md) has the reasons. The tests are in `tests/provisioning/` unless stated. Rows in bold changed their meaning, and another model has read them. It asked for the remaining expected failure and the old links, and calls the refused first use of a call sign a regression.
+[certificates-by-default.md](certificates-by-default.md) has the reasons. The tests are in `tests/provisioning/` unless stated. Rows in bold changed their meaning, and another model has read them. It asked for the remaining expected failure and the old links.
 
 | Deleted | Its mechanism |
 | --- | --- |
@@ -330,8 +330,7 @@ Their author lists these. Another model read the changes up to d38ca3bc, and fou
 | **`test_forks.py`: `two_histories`** | The second history is a backup, with its own addresses, as `district backup` makes it. A copy by hand still conflicts, and stays an expected failure. |
 | **`test_key_convergence.py`: `abandoned_history`, now `another_history`** | Nothing is abandoned. Both coordinators must raise `forked_roster`, instead of one `abandoned_roster`. |
 | **`test_forks.py`: `fork_is_reported…`, both** | Additions of handhelds no longer fork, so the simulated second history also replaces the key. The added coordinator needs no repair. A new test has the fork of an earlier release. |
-| **`test_commands.py`: `spread_between_real_processes`** | A handheld's first use of a later member's call sign is refused, with "try again in a minute". It knew every call sign before. |
-| **`test_commands.py`: `restored_backup_is_reported`** | The original also revokes, for the same reason. `district merge` replaces the copying of `roster.bin`. |
+| **`test_commands.py`: `restored_backup_is_reported`** | The original also revokes, because its addition no longer forks. `district merge` replaces the copying of `roster.bin`. |
 | **`test_outdated_handheld.py`: `only_a_rejected_emergency`** | A replaced command key lasts seven days, so the test sets that age to 0 to get a rejection. |
 | **`test_issuer.py`: `first_statement_brings_a_node…`, now `valid_only_for_the_last_serial_roster`** | The statement no longer restates serial changes. `upgrade/test_serial_update.py` tests the catching up. |
 | **`console/test_warnings.py`: `expired_guest`** | The text says that its SOS is received. |

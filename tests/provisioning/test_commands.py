@@ -219,9 +219,6 @@ def test_changes_spread_between_real_processes(tmp_path):
         ):
             wait_for_key(absent)
             wait_for_key(guest)
-            with pytest.raises(InputError, match="try again in a minute"):
-                absent.send_message({"to": "guest", "text": "unknown"})
-            wait_until(lambda: absent.get_status()["membership"]["certificate_count"], timeout_s=300)
             assert_text_is_delivered(absent, guest, "rejoined")
         assert [message["text"] for message in base.list_inbox()] == ["before"]
 

@@ -133,7 +133,11 @@ class CertifiedHandheldNode(HandheldNode):
         for address in list(filter(get_member, self._lookups.keys() - {self._short_address})):
             del self._lookups[address]
         self._fetch_members(self._list_coordinators, now_s)
-        if not self.updater.is_key_recipient and self.updater.roster.is_expired(self._short_address):
+        if (
+            self.radio.has_uplink
+            and not self.updater.is_key_recipient
+            and not self.updater.membership.is_revoked
+        ):
             self._add_lookups({self._short_address}, now_s)  # A renewal would entitle it to the new key.
         for item in list(self._held_packets):
             packet, addresses, received_s = item
@@ -254,7 +258,10 @@ class CertifiedHandheldNode(HandheldNode):
         match payload:
             case Presentation(data):
                 if self.updater.store_certificate(data, now_s):
-                    self._lookups.pop(parse_certificate(data).member.short_address, None)
+                    address = parse_certificate(data).member.short_address
+                    self._lookups.pop(address, None)
+                    if address == self._short_address:  # The last verdict was on its predecessor.
+                        self.updater.refusal = None
                     self._schedule_lookups(self._lookup_allowed_s)
             case TeammateHint(addresses) if packet.source == UPLINK_ADDRESS:
                 self._fetch_members(lambda: list(map(self.updater.roster.get_member, addresses)), now_s)
