@@ -43,7 +43,7 @@ from ridgemesh.gateway.peers.replication import Replicator
 from ridgemesh.gateway.peers.routing import DeliveryRouter
 from ridgemesh.gateway.ports import NodePort
 from ridgemesh.gateway.whitelist.boot_counter import BootCounter
-from ridgemesh.gateway.whitelist.entries import EntryKind, PathState, Record
+from ridgemesh.gateway.whitelist.entries import EntryKind, Record
 from ridgemesh.gateway.whitelist.filter import BoundaryFilter, Verdict
 from ridgemesh.gateway.whitelist.handheld_cache import ATTRIBUTE_BYTES_MAX, HandheldCache
 from ridgemesh.gateway.whitelist.journal import Journal
@@ -279,7 +279,7 @@ class Boundary:
             },
             "handhelds": {
                 "attached": len(entries),
-                "unconfirmed_paths": sum(entry.path_state != PathState.CONFIRMED for entry in entries),
+                "unconfirmed_paths": self._paths.count_unconfirmed_paths(),
                 "paths_at_peers": sum(entry.peer != 0 for entry in entries),
                 "announces_sent": self._paths.announce_count,
                 "announces_requested": self._paths.request_count,

@@ -28,7 +28,6 @@ from ridgemesh.radio.wire.proofs import parse_aggregate_proof
 
 # The radio field has 32 bits. The margin leaves room to count on from a clock set far ahead.
 _EMISSION_CLOCK_MAX_S = 2**32 - 2**24
-_ANNOUNCE_LEVEL_MAX = 2  # On a more congested channel, the gateway's requests pace the announces.
 # A presigned announce has no call sign, and ends the gateway's requests. This spreads a large tree's own.
 _CALL_SIGN_DELAY_RANGE_S = 900.0, 6 * 3600.0
 
@@ -106,8 +105,8 @@ class HandheldNode(RadioNode, EndpointNode):
             self._announce_reply is None
             and radio.is_registered
             and radio.has_uplink
-            and radio.congestion_level < _ANNOUNCE_LEVEL_MAX
             and (now_s >= self._deferral_end_s or not radio.is_announce_deferred(now_s))
+            and radio.permit_announce(now_s)
         ):
             self._send_announce(now_s)
 

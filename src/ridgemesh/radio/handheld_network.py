@@ -1,5 +1,6 @@
 """A handheld's radio network, which is the `PacketNetwork` of its messenger."""
 
+import math
 from typing import Any
 
 from ridgemesh.core.payloads import is_outsider_contact
@@ -18,12 +19,14 @@ from ridgemesh.radio.network import RadioNetwork
 from ridgemesh.radio.routing.handheld import HandheldRouter
 
 _EXPEDITED_BACKOFF_S, _EXPEDITED_SEARCH_S = 14.0, 60.0
+_ANNOUNCE_LEVEL_MAX = 2  # On a more congested channel, the gateway's requests pace the announces.
 
 
 class HandheldNetwork(RadioNetwork):
     ROLE = Role.HANDHELD
 
     _router: HandheldRouter
+    _announce_pause_end_s = -math.inf
     route_change_count = 0  # It includes each restart of the gateway.
 
     def get_status(self, now_s: float) -> dict[str, Any]:
@@ -126,6 +129,17 @@ class HandheldNetwork(RadioNetwork):
     def handle_new_key(self, now_s: float) -> None:
         if not self._router.parent:
             self._router.solicitor.restart_soliciting(now_s)
+
+    def permit_announce(self, now_s: float) -> bool:
+        """Return whether the first announce may leave. Congestion starts a pause of random length.
+
+        All handhelds in range see the level fall at the same frame, and would otherwise announce together.
+        """
+        if now_s < self._announce_pause_end_s:
+            return False
+        if is_congested := self._congestion.get_level(now_s) >= _ANNOUNCE_LEVEL_MAX:
+            self._announce_pause_end_s = now_s + self._router.draw_announce_pause_s()
+        return not is_congested
 
     def restore_outsider_contact(self, contact_s: float) -> None:
         """Tell a handheld's router when it last wrote to an outsider before this start."""

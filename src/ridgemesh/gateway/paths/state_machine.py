@@ -292,6 +292,18 @@ class PathStateMachine:
         needs_slot = not (announce.is_published or self._publication.is_enabled)
         return PathState.PUBLISH_DUE if needs_slot else PathState.ANNOUNCE_DUE
 
+    def _is_reprobe_sweep(self, address: bytes) -> bool:
+        return (self._sweep_count + address[0]) % _REPROBE_SWEEPS == 0
+
+    def count_unconfirmed_paths(self) -> int:
+        """A path at a peer stays confirmed until its periodic probe has timed out."""
+        return sum(
+            entry.path_state != PathState.PROBE_SENT
+            or not (entry.peer and not entry.request_count and self._is_reprobe_sweep(address))
+            for address, entry in self._whitelist.iterate_locals(_PENDING_WORK_MASK)
+            if entry.is_attached and entry.path_state != PathState.CONFIRMED
+        )
+
     def _sweep_entries(self, now_s: float) -> None:
         self._sweep_count += 1
         is_full_check, self._is_full_check_due = self._is_full_check_due, False
@@ -304,7 +316,7 @@ class PathStateMachine:
                 continue
             self.schedule_sweep(now_s)
             pathless_count += entry.path_state != PathState.CONFIRMED
-            is_reprobe_due = is_full_check or (self._sweep_count + address[0]) % _REPROBE_SWEEPS == 0
+            is_reprobe_due = is_full_check or self._is_reprobe_sweep(address)
             if not is_reprobe_due and self._is_waiting(entry, now_s):
                 continue  # This saves the roster lookup.
             handheld = self._channel.roster.find_member(address)
@@ -451,13 +463,16 @@ class PathStateMachine:
     def _check_boot_announce(
         self, handheld: Member, announce: StoredAnnounce, instance_id: bytes, now_s: float
     ) -> None:
+        """Only a boot's first announce has an `instance_id`. Retries and second routes can duplicate it."""
+        address, instance = handheld.short_address, int.from_bytes(instance_id)
+        if not instance_id or self._cache.get_value(HandheldAttribute.INSTANCE, address) == instance:
+            return
+        self._cache.set_value(HandheldAttribute.INSTANCE, address, instance)
         stored = self._store.load_announce(handheld)
-        if stored and stored.is_presigned:
-            return  # It shows no earlier boot.
-        if stored and stored.emission_time_s != announce.emission_time_s:
-            self._record_restart(handheld.short_address, announce.emission_time_s, now_s)
-        elif stored and instance_id:  # Another copy may have signed the same announce.
-            self._record_restart(handheld.short_address, int.from_bytes(instance_id), now_s)
+        if stored and not stored.is_presigned:  # That shows no earlier boot.
+            # Another copy of the device may have signed the same announce.
+            is_same = stored.emission_time_s == announce.emission_time_s
+            self._record_restart(address, instance if is_same else announce.emission_time_s, now_s)
 
     def _replicate_announce(
         self, handheld: Member, announce: StoredAnnounce, now_s: float, suffix: bytes = b""

@@ -342,7 +342,10 @@ class LinkEstimator:
         if math.isnan(margin_db):
             cost, margin_db = 1 + _BLIND_LOSS_COST * loss_weight * loss_ratio, _INTERFERENCE_SCALE_DB
         else:
-            silence_s = (now_s - neighbor.heard_s) / self._time_scale - neighbor.interval_s
+            # A dense district's interval is so long that one lost frame would imply a fade of 40 dB.
+            silence_s = (now_s - neighbor.heard_s) / self._time_scale - neighbor.interval_s * (
+                1 + takes_turns
+            )
             margin_db = max(margin_db - _FADE_DB_PER_S * max(silence_s, 0) * self._is_handheld, 0)
             cost = 1 + _WEAK_LINK_COST * math.exp(-margin_db / _WEAK_LINK_SCALE_DB)
             cost += _LOSSY_LINK_COST * math.exp(-margin_db / _LOSSY_LINK_SCALE_DB)

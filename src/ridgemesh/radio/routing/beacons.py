@@ -14,7 +14,10 @@ _QUIET_INTERVAL_S = 32.0
 _BUSY_INTERVAL_S = 350.0  # Added, times the share of time in which the channel is in use.
 _INTERVAL_PER_RELAY_S = 9.0  # Keeps the beacons of all relays in range under 5% of the channel.
 _INTERVAL_PER_ROOT_S = 30.0  # A few roots can afford more, and their failure matters most.
-_DENSE_INTERVAL_PER_RELAY_S = 26.0  # With 40 relays, a health report then usually replaces the beacon.
+_INTERVAL_SHARE_MIN = 0.8  # The earliest beacon, as a share of the interval.
+# With 40 relays, these two put the earliest beacon after the next health report, which replaces it.
+_DENSE_INTERVAL_PER_RELAY_S = 26.0
+_DENSE_INTERVAL_SHARE_MIN = 0.9
 _DENSE_PAGING_INTERVAL_S = 500.0  # Each relay repeats a paging request on the one channel.
 _BUSY_MEMORY_S = 300.0
 _SHARED_INTERVAL_COUNT = 1.5  # A relay that sends frames anyway adds a beacon to one after so many intervals.
@@ -154,6 +157,9 @@ class BeaconSchedule:
 
         In a dense district, that is left to the relays near a handheld, which use `request_immediate_paging`.
         """
+        for request in self._paging_requests:  # A dense district's next beacon can be 17 minutes away.
+            if now_s > request.expiry_s + DENSE_INTERVAL_S * self._context.time_scale:
+                self._paging_requests.remove_record(request.address)
         addresses = [address for address, count, _ in self._paging_requests if count == _COPY_COUNT]
         if not addresses or now_s < self._paging_allowed_s or self.busy_share >= _PAGING_BUSY_SHARE_MAX:
             return
@@ -211,4 +217,7 @@ class BeaconSchedule:
             early_count = _SHARED_INTERVAL_COUNT if self._is_steady else 0.5
             self.early_s = now_s + early_count * self._interval_s * self._context.time_scale
         if has_beacon or self._is_steady:
-            self.due_s = now_s + self._context.draw_delay_s(0.8 * self._interval_s, self._interval_s)
+            share_min = (
+                _DENSE_INTERVAL_SHARE_MIN if self._interval_s > DENSE_INTERVAL_S else _INTERVAL_SHARE_MIN
+            )
+            self.due_s = now_s + self._context.draw_delay_s(share_min * self._interval_s, self._interval_s)

@@ -151,7 +151,13 @@ class Forwarder:
         else:
             is_refusable = has_new_message and not hops[0].packet.is_emergency
             peers = self._peers if router.has_own_uplink else None
-            if peers and peers.pass_frame(data, next_hop, is_refusable, now_s) and self._is_whole(frame):
+            is_passed = peers and peers.pass_frame(data, next_hop, is_refusable, now_s)
+            # In a dense district, every gateway would acknowledge every relay's frame.
+            if (
+                is_passed
+                and self._is_whole(frame)
+                and not (frame.advertisement and router.neighbors.is_dense)
+            ):
                 self._link.acknowledge_frame(frame, now_s)
             return
         accepted_count = sum(self._accept_hop(router, hop, frame, now_s) for hop in own_hops)

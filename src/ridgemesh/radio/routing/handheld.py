@@ -37,7 +37,10 @@ _FAILOVER_WINDOW_S = 120.0  # When a relay is silent although this handheld has 
 _PREFERRED_UPDATE_DELAY_S = 6.0, 12.0  # An acknowledged packet within this time replaces the update.
 _PAGING_INTERVAL_S = 150.0  # An earlier paging request is a copy of the last.
 _SEARCH_INTERVAL_S = 300.0, 500.0  # Without a relay. A dense district's beacons are rarer.
-_DENSE_WINDOW_COUNT = 1.8  # For the first updates, with their announces, where all relays share a channel.
+# Where all relays share a channel, the first updates and announces take so many shared windows.
+_DENSE_UPDATE_WINDOW_COUNT = 1.8
+_DENSE_ANNOUNCE_WINDOW_COUNT = 2.4
+_ANNOUNCE_PAUSE_WINDOW_COUNT = 1 / 3
 # Hops times handhelds for each gateway. With more, the first announces overload a tree for an hour.
 _ANNOUNCE_LOAD_MAX = 400
 # The roster overstates how many handhelds are on, so their start proceeds faster while no packet is heard.
@@ -420,9 +423,10 @@ class HandheldRouter(Router):
 
     def is_start_deferred(self, now_s: float, is_for_update: bool = False) -> bool:
         """Spread the first updates of a district that has just started. A dense one shares one channel."""
-        window_s = self._compute_shared_window_s() * (_DENSE_WINDOW_COUNT if self.neighbors.is_dense else 1)
-        elapsed_s = self._context.clock.get_mesh_time_s(now_s)
-        if is_for_update and not self.neighbors.is_dense:
+        window_s, elapsed_s = self._compute_shared_window_s(), self._context.clock.get_mesh_time_s(now_s)
+        if self.neighbors.is_dense:
+            window_s *= _DENSE_UPDATE_WINDOW_COUNT if is_for_update else _DENSE_ANNOUNCE_WINDOW_COUNT
+        elif is_for_update:
             elapsed_s += self._measure_idle_duration_s(now_s) * _IDLE_START_SPEEDUP / self._count_hops()
         return elapsed_s < self._start_share * window_s * self._context.time_scale
 
@@ -442,6 +446,9 @@ class HandheldRouter(Router):
             self._count_hops() * self._tree_size > _ANNOUNCE_LOAD_MAX
             and boot_mesh_time_s < self._compute_shared_window_s() * self._context.time_scale
         )
+
+    def draw_announce_pause_s(self) -> float:
+        return self._context.draw_delay_s(0, _ANNOUNCE_PAUSE_WINDOW_COUNT * self._compute_shared_window_s())
 
     def _select_update_window_s(self, now_s: float) -> float:
         """Spread the updates that a whole cell needs at the same time."""
