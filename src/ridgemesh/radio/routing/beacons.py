@@ -157,8 +157,10 @@ class BeaconSchedule:
 
         In a dense district, that is left to the relays near a handheld, which use `request_immediate_paging`.
         """
-        for request in self._paging_requests:  # A dense district's next beacon can be 17 minutes away.
-            if now_s > request.expiry_s + DENSE_INTERVAL_S * self._context.time_scale:
+        for request in self._paging_requests:
+            # The first copy may wait for a regular beacon, but not for that of a dense district.
+            grace_s = DENSE_INTERVAL_S * (request.remaining_count != _COPY_COUNT - 1)
+            if now_s > request.expiry_s + grace_s * self._context.time_scale:
                 self._paging_requests.remove_record(request.address)
         addresses = [address for address, count, _ in self._paging_requests if count == _COPY_COUNT]
         if not addresses or now_s < self._paging_allowed_s or self.busy_share >= _PAGING_BUSY_SHARE_MAX:

@@ -1,7 +1,7 @@
-"""Finds a handheld that its relay no longer reaches, where all relays hear each other.
+"""Finds a handheld that its relay no longer reaches.
 
-Each relay there overhears the failing last hop. Those that have heard the handheld are near it, so their
-paging requests arrive sooner than those of its root, and cost a few beacons instead of one from each relay.
+The relays in range overhear the failing last hop. Those that have heard the handheld are near it, so their
+paging requests arrive a minute sooner than those of its root, and cost only a few beacons.
 """
 
 from typing import NamedTuple
@@ -32,6 +32,9 @@ class LastHopMonitor:
             self._handhelds.remove_record(frame.sender)
             self._handhelds.put_record(_Handheld(frame.sender, 0))
             return []
+        for hop in frame.hops:  # This relay may have missed the answer itself.
+            if hop.is_upward and self._handhelds.get_record(hop.packet.source):
+                self._handhelds.put_record(_Handheld(hop.packet.source, 0))
         next_hops = dict.fromkeys(
             hop.next_hop for hop in frame.hops if hop.packet.kind is not PacketKind.PROOF
         )

@@ -191,7 +191,7 @@ class RelayRouter(Router):
 
     def observe_frame(self, frame: Frame, margin_db: float | None, now_s: float) -> None:
         sender, own_address, beacon = frame.sender, self._context.own_address, frame.beacon
-        for handheld in self._last_hops.observe_frame(frame) if self._is_dense else ():
+        for handheld in self._last_hops.observe_frame(frame):
             self.beacons.request_immediate_paging(handheld, now_s)
         if frame.advertisement is None:
             self.neighbors.record_handheld_frame(now_s)
