@@ -139,6 +139,17 @@ def test_spare_radio_of_an_ended_delegation_gets_another_address(district, monke
     assert load_membership("d/nodes/spare-1").short_address != short_address
 
 
+def test_downgrade_removes_later_members_and_replaces_their_keys(district):
+    run_line("district add d volunteers.csv")
+    run_line("district revoke d lost")
+    assert "Spare 1 is no longer a member" in run_line("district downgrade d --yes")
+    assert Path("d/district.update").read_bytes().startswith(b"ridgemesh update\1")
+    roster = read_update_file(Path("d/district.update")).roster
+    assert {member.call_sign for member in roster if not member.is_revoked} == {"North", "Base", "Alpha 1"}
+    assert (roster.key_epoch, roster.get_command_key().generation) == (2, 1)
+    assert "Spare 1" not in run_line("district list d")
+
+
 def test_damaged_update_file_is_refused(district):
     run_line("district add d volunteers.csv")
     run_line("district revoke d base")

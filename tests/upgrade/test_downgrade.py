@@ -50,6 +50,7 @@ def test_earlier_release_takes_the_revocations_and_keys_since_the_upgrade(tmp_pa
         district.environment = None
         for name in "first", "second":
             district.run_command("district", "revoke", district.directory, name)
+        district.run_command("district", "downgrade", district.directory, "--yes")
 
         district.environment = old_environment
         district.start_nodes("day")

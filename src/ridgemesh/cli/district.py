@@ -136,6 +136,18 @@ def upgrade_roster(directory: Path) -> None:
     _print_publish_step(district)
 
 
+@command.command("downgrade")
+@_directory_argument
+@click.confirmation_option(prompt="Members that were added with this release are removed. Continue?")
+def downgrade_roster(directory: Path) -> None:
+    """Convert the revocations and keys for a return to a release before 0.8.0."""
+    with open_district(directory) as district:
+        members = district.downgrade_roster()
+    for member in members:
+        click.echo(f"{member.call_sign} is no longer a member. Add it again with the earlier release.")
+    _print_publish_step(district)
+
+
 @command.command("install")
 @_directory_argument
 @_call_signs_argument

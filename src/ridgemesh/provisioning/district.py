@@ -26,7 +26,9 @@ from ridgemesh.crypto.key_chain import derive_district_key, derive_group_secret
 from ridgemesh.crypto.register import Register
 from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES, Member, ProofKey, Role, Roster, create_member
 from ridgemesh.crypto.roster_changes import (
+    KEY_REPLACEMENT,
     encode_proof_key,
+    encode_revocation,
     sign_change,
     sign_command_key,
     sign_roster,
@@ -56,7 +58,7 @@ from ridgemesh.provisioning.issuer import Issuer
 from ridgemesh.provisioning.merge import MergeResult, is_included, merge_rosters
 from ridgemesh.provisioning.recipients import check_report_recipient
 from ridgemesh.provisioning.spreadsheet import RosterRow
-from ridgemesh.provisioning.update_file import encode_district_update
+from ridgemesh.provisioning.update_file import encode_district_update, encode_serial_update
 from ridgemesh.radio.wire.addresses import get_address_rank
 
 _UNIT_NAMES = ("ridgemesh@.service", "ridgemesh-hub.service")
@@ -283,6 +285,35 @@ class District:
         self._complete_founding_roster()
         self._issuer.complete_statement(time.time())
         self._commit_roster()
+
+    def downgrade_roster(self) -> list[Member]:
+        """Write the files of a release before 0.8.0, and return the later members, which those cannot have.
+
+        Both keys are replaced if there are any, or a delegate may have admitted some.
+        """
+        roster, founding, layout = self.roster, copy(self.roster.founding), self.layout
+        later_members = [m for m in roster if m.short_address > len(founding) and not m.is_revoked]
+        increment = bool(later_members or self._issuer.delegations)
+        changes = [
+            encode_revocation(member.short_address)
+            for member in founding
+            if not (member.is_revoked or roster.get_role(member.short_address))
+        ]
+        changes += [KEY_REPLACEMENT] * (roster.key_epoch + increment - founding.key_epoch)
+        command_key = roster.get_command_key()
+        with convert_malformed_errors():
+            for change in changes:
+                sign_change(founding, self._authority, change)
+            sign_command_key(
+                founding, self._authority, command_key.generation + increment if command_key else 0
+            )
+        with convert_storage_errors(f"write to {layout.directory}"):
+            write_private_file(layout.update_file, encode_serial_update(self._authority, founding))
+            write_private_file(layout.roster, bytes(founding))
+            layout.certificates.unlink(missing_ok=True)
+            sync_directory(layout.directory)
+        self.roster = CertifiedRoster(founding)
+        return later_members
 
     def merge_roster(self, path: Path) -> MergeResult:
         """Take in what a node or another copy of the district has, from any of its three files.

@@ -105,6 +105,17 @@ def encode_district_update(authority: Identity, roster: CertifiedRoster, snapsho
     return encode_update_file(authority, roster, snapshot, members, grant, derive_group_secret(authority))
 
 
+def encode_serial_update(authority: Identity, roster: Roster) -> bytes:
+    """Return the file of format 1."""
+    grant = KeyGrant(derive_district_key(authority, roster.key_epoch), roster.key_epoch)
+    group_secret, roster_bytes = derive_group_secret(authority), bytes(roster)
+    parts = [_HEADER.pack(_MAGIC, authority.public_key, len(roster_bytes)), roster_bytes]
+    for member in roster:
+        keys = (b"", b"") if member.is_revoked else _wrap_keys(authority, member, grant, group_secret)
+        parts.append(_MEMBER_KEYS.pack(*keys))
+    return b"".join(parts)
+
+
 def _wrap_keys(issuer: Identity, member: Member, grant: KeyGrant, group_secret: bytes) -> tuple[bytes, bytes]:
     wrapped_secret = b""
     if member.role in ENDPOINT_ROLES:
