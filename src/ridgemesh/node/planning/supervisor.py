@@ -162,7 +162,9 @@ class PlanSupervisor:
             return
         elif has_cells and self._awaits_parent(now_s):
             return
-        elif now_s >= self._review_due_s or inputs != self._reviewed_inputs:
+        elif inputs != self._reviewed_inputs or (
+            now_s >= self._review_due_s and not self._table.has_overdue_gateway(now_s)  # A repair is near.
+        ):
             interval_s = _CELL_REVIEW_INTERVAL_S if has_cells else self._review_interval_s
             self._reviewed_inputs, self._review_due_s = inputs, now_s + interval_s
             self._review_interval_s = min(2 * self._review_interval_s, _REVIEW_INTERVAL_MAX_S)

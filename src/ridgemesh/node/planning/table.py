@@ -28,6 +28,7 @@ from ridgemesh.radio.planning.survey import (
 )
 
 _ABSENCE_TIMEOUT_S = 3.5 * TREE_REPORT_INTERVAL_S
+_OVERDUE_S = 1.6 * TREE_REPORT_INTERVAL_S
 _COUNT_RETENTION = 0.95  # At each report. After a restart, a gateway needs minutes to learn its handhelds.
 _RECOVERY_S = 600.0  # After a relay's return, its links may still be out of use for this long.
 _SUSPICION_S = 1800.0
@@ -188,6 +189,10 @@ class SurveyTable:
                 first_s = last.first_s if last.version == share.version else now_s
                 self._departures[relay, share.parent] = _Departure(share.version, now_s, first_s, previous_s)
         return displaced
+
+    def has_overdue_gateway(self, now_s: float) -> bool:
+        """Return whether a gateway has missed a report, but does not count as absent yet."""
+        return any(now_s > at_s + _OVERDUE_S for _, at_s in self._list_trees(now_s))
 
     def find_silent_parents(self, now_s: float) -> dict[int, float]:
         """Return for how long each relay has not reported since a child left it. It may have failed."""
