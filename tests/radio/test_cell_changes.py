@@ -13,6 +13,7 @@ from support.cells import (
 from support.radio_mesh import RadioMesh
 
 from ridgemesh.core.ports import RadioParameters
+from ridgemesh.radio.wire.cell_headers import CellHeader
 from ridgemesh.testbed.sim.medium import RadioLink
 
 PARAMETERS = RadioParameters(frequency_count=8)
@@ -58,7 +59,7 @@ def test_relay_scans_for_neighbors_only_after_a_short_survey(start_s, is_found):
         mesh[name].schedule_timer()
     mesh.advance_time(30)
     senders = set()
-    drop_frames(mesh["g0"], lambda frame: senders.add(frame.sender))
+    drop_frames(mesh["g0"], lambda frame: isinstance(frame.header, CellHeader) and senders.add(frame.sender))
     for _ in range(15):
         assert mesh.transfer_payload("h2", "g0", timeout_s=20)
     assert (mesh["g1"].short_address in senders) == is_found

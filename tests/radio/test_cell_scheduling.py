@@ -59,7 +59,10 @@ def test_frequent_sender_in_a_busy_cell_needs_no_random_access(interval_s, is_st
 def test_probe_replaces_the_timeout_of_a_lost_poll():
     mesh = create_busy_mesh()
     start_index = len(mesh.frames)
-    dropped = drop_first_frame(mesh["r1"], lambda frame: isinstance(frame.header, PollHeader) and frame.hops)
+    dropped = drop_first_frame(  # A poll that is already on the air has no index in `polls`.
+        mesh["r1"],
+        lambda frame: frame.hops and frame in list_sent_frames(mesh, "g0", PollHeader, start_index),
+    )
     mesh["g0"].send_payload(mesh["h2"].short_address, b"after the loss")
     mesh.advance_time(50)
     polls = [frame.header for frame in list_sent_frames(mesh, "g0", PollHeader, start_index)]

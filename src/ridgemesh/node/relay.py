@@ -99,7 +99,7 @@ class RouterNode(RadioNode):
         raise NotImplementedError
 
     def _send_survey(self, reporter: PlanReporter, now_s: float) -> None:
-        report = encode_link_report(reporter.create_link_report(self.radio))
+        report = encode_link_report(reporter.create_link_report(self.radio, now_s))
         self.radio.send_packet(Packet(PacketKind.PLAN, self._short_address, UPLINK_ADDRESS, report), now_s)
 
     def _list_broadcast_routes(self) -> list[tuple[int, int]]:

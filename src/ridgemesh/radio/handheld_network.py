@@ -12,6 +12,7 @@ from ridgemesh.core.radio_packet import (
 )
 from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.access.cells.congestion import CellCongestionControl
+from ridgemesh.radio.access.cells.fixed_frequency import FixedFrequencyAccess
 from ridgemesh.radio.access.cells.visitor import VisitingCellAccess
 from ridgemesh.radio.access.interface import ChannelAccess, RadioParts
 from ridgemesh.radio.link.queue import compute_digest
@@ -24,6 +25,7 @@ _ANNOUNCE_LEVEL_MAX = 2  # On a more congested channel, the gateway's requests p
 
 class HandheldNetwork(RadioNetwork):
     ROLE = Role.HANDHELD
+    CONTENTION_TYPE = FixedFrequencyAccess
 
     _router: HandheldRouter
     _announce_pause_end_s = -math.inf

@@ -51,6 +51,7 @@ class RadioNetwork(ABC):
     """
 
     ROLE: ClassVar[Role]
+    CONTENTION_TYPE = ContentionAccess
 
     def __init__(
         self,
@@ -91,7 +92,7 @@ class RadioNetwork(ABC):
         self._access = (
             self._create_cell_access(parts, congestion, now_s)
             if isinstance(congestion, CellCongestionControl)
-            else ContentionAccess(parts, congestion, now_s)
+            else self.CONTENTION_TYPE(parts, congestion, now_s)
         )
         self._parent = 0
         self._uplink_emergency_s = -math.inf  # When a gateway last took an emergency for command.

@@ -1,10 +1,14 @@
 """The survey, the plan and its withdrawal cross the simulated radio."""
 
+import math
+from dataclasses import replace
+
 import pytest
 from support.simulation import call_node, create_chain, create_simulation
 
 from ridgemesh.cli.network import _format_router
 from ridgemesh.messaging.model import MessageStatus
+from ridgemesh.node.factory import create_node
 from ridgemesh.node.planning import demand
 from ridgemesh.node.planning.messages import PlanOrder, encode_order
 from ridgemesh.node.planning.reporter import PlanReporter
@@ -215,3 +219,38 @@ def test_branch_leaves_a_relay_that_receives_nothing(busy_district):
     handheld = busy_district.handhelds[0]
     message_id = handheld.send_text(busy_district.coordinators[0].address, "Text from the branch")
     busy_district.wait_until(lambda: handheld.get_status(message_id) is MessageStatus.DELIVERED, 300)
+
+
+def create_node_with_fixed_frequency(context, now_s):
+    """The first handheld has a modem for one frequency."""
+    if context.roster and context.roster.get_call_sign(context.membership.short_address) == "handheld0":
+        parameters = replace(context.radio_parameters, frequency_count=1, retune_s=None)
+        context = replace(context, radio_parameters=parameters)
+    return create_node(context, now_s)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("seed", range(1, 4))
+@pytest.mark.parametrize("boots_late", [False, True])
+def test_handheld_that_cannot_retune_gets_a_cell_on_its_frequency(monkeypatch, boots_late, seed):
+    monkeypatch.setattr(demand, "IDLE_TIMEOUT_S", math.inf)
+    monkeypatch.setattr(demand, "START_LOAD_PER_HOUR", 200)
+    district = create_standby_district(seed=seed, node_factory=create_node_with_fixed_frequency)
+    (fixed, *others), coordinator = district.handhelds, district.coordinators[0]
+    if boots_late:
+        district.crash_node(fixed)
+    for index in range(30):
+        others[index % 2].send_text(coordinator.address, f"Text {index}")
+        district.advance_time(2)
+    district.wait_until(lambda: list_modes(district) == ["cell"] * 4, 120)
+    if boots_late:
+        district.advance_time(600)
+        district.restart_node(fixed)
+    for timeout_s in 600, 120:  # The second text shows that the relay keeps the frequency.
+        message_id = fixed.send_text(coordinator.address, "Text from one frequency")
+        district.wait_until(
+            lambda id_=message_id: fixed.get_status(id_) is MessageStatus.DELIVERED, timeout_s
+        )
+        district.advance_time(2000)
+    assert list_modes(district) == ["cell"] * 4
+    district.assert_promises_kept()

@@ -20,7 +20,7 @@ NO_CELL = 0xFF
 # version, parent, frequency count, frequency, timing digest, utilization or `NO_CELL`
 _LINK_REPORT = struct.Struct(">HHBBBB")
 _DISPLACED_FLAG = 0x8000  # In the parent.
-_DEAF_FLAG = 0x80  # In the frequency count.
+_DEAF_FLAG, _FIRST_FREQUENCY_FLAG = 0x80, 0x40  # In the frequency count.
 _UTILIZATION_STEPS, _STEPS_PER_DB = 128, 4
 _TIMING = struct.Struct(">4f")  # bit rate, preamble, latency, jitter
 _LINK = struct.Struct(">HB")
@@ -39,6 +39,7 @@ class LinkReport(NamedTuple):
     utilization: float | None  # As measured, or None while the relay is not in its cell.
     levels_db: dict[int, float]  # By the sending relay.
     is_deaf: bool = False  # Whether its receiver has failed. The levels are then from before that.
+    needs_first_frequency: bool = False  # For a handheld that cannot retune.
 
 
 class CellCount(NamedTuple):
@@ -81,10 +82,8 @@ def compute_timing_digest(timing: bytes) -> int:
 
 
 def encode_link_report(report: LinkReport) -> bytes:
-    version, parent, is_displaced, frequency_count, frequency, digest, utilization, levels_db, is_deaf = (
-        report
-    )
-    frequency_count |= _DEAF_FLAG * is_deaf
+    version, parent, is_displaced, frequency_count, frequency, digest, utilization, levels_db = report[:8]
+    frequency_count |= _DEAF_FLAG * report.is_deaf | _FIRST_FREQUENCY_FLAG * report.needs_first_frequency
     code = NO_CELL if utilization is None else min(round(utilization * _UTILIZATION_STEPS), NO_CELL - 1)
     parent |= _DISPLACED_FLAG * is_displaced
     return _LINK_REPORT.pack(version, parent, frequency_count, frequency, digest, code) + b"".join(
@@ -101,7 +100,8 @@ def parse_link_report(data: bytes) -> LinkReport:
     except struct.error as error:
         raise MalformedPacketError(f"a link report cannot have {len(data)} bytes") from error
     is_displaced, parent = divmod(parent, _DISPLACED_FLAG)
-    is_deaf, frequency_count = divmod(frequency_count, _DEAF_FLAG)
+    flags = bool(frequency_count & _DEAF_FLAG), bool(frequency_count & _FIRST_FREQUENCY_FLAG)
+    frequency_count %= _FIRST_FREQUENCY_FLAG
     utilization = None if code == NO_CELL else code / _UTILIZATION_STEPS
     return LinkReport(
         version,
@@ -112,7 +112,7 @@ def parse_link_report(data: bytes) -> LinkReport:
         digest,
         utilization,
         levels_db,
-        bool(is_deaf),
+        *flags,
     )
 
 

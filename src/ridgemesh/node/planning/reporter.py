@@ -73,15 +73,16 @@ class PlanReporter:
         self._record_levels(radio, now_s)
         if not radio.has_uplink:
             return False
-        is_in_cell = radio.cell_access.is_in_cell
-        path_hash = hash((*radio.get_status(now_s)["path"], is_in_cell, radio.cell_access.is_modem_slow))
+        access, is_in_cell = radio.cell_access, radio.cell_access.is_in_cell
+        states = is_in_cell, access.is_modem_slow, access.needs_first_frequency(now_s)
+        path_hash = hash((*radio.get_status(now_s)["path"], *states))
         if path_hash != self._path_hash:
             self._path_hash, self._interval_s = path_hash, 0
             if is_in_cell or not radio.parent:  # It may need another share, and a root's reports are free.
                 self._due_s = now_s
             else:
                 self._due_s = min(self._due_s, now_s + self._context.random.uniform(*_REPORT_DELAY_S))
-        utilization = max(radio.cell_access.utilization, _BUSY_UTILIZATION)
+        utilization = max(access.utilization, _BUSY_UTILIZATION)
         has_news = abs(utilization - self._reported_utilization) >= _UTILIZATION_STEP
         if is_in_cell and (has_news or len(self._levels) > self._reported_link_count):
             self._due_s = min(self._due_s, now_s + _NEWS_DELAY_S)
@@ -125,7 +126,7 @@ class PlanReporter:
     def _get_load(self, now_s: float) -> float:
         return self._load * math.exp((self._load_updated_s - now_s) / _LOAD_MEMORY_S)
 
-    def create_link_report(self, radio: RelayNetwork) -> LinkReport:
+    def create_link_report(self, radio: RelayNetwork, now_s: float) -> LinkReport:
         parameters, share, access = self._context.radio_parameters, radio.plan, radio.cell_access
         return LinkReport(
             version=share.version if share else 0,
@@ -134,6 +135,7 @@ class PlanReporter:
             frequency_count=1 if access.is_modem_slow else parameters.frequency_count,
             frequency=share.frequency if share and not share.is_withdrawal else NO_CELL,
             timing_digest=compute_timing_digest(encode_timing(parameters)),
+            needs_first_frequency=access.needs_first_frequency(now_s),
             is_deaf=access.is_in_cell and access.is_deaf,
             utilization=access.utilization if access.is_in_cell else None,
             levels_db={
@@ -161,7 +163,7 @@ class PlanReporter:
             min(round(self._get_load(now_s)), 0xFFFF),
             encode_timing(self._context.radio_parameters),
             cells[:_CELL_COUNT_MAX],
-            self.create_link_report(radio),
+            self.create_link_report(radio, now_s),
         )
 
     def receive_order(self, data: bytes, radio: RelayNetwork, now_s: float) -> None:

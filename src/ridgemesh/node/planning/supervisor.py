@@ -4,7 +4,7 @@ docs/internals/cell-planning.md has the rules.
 """
 
 import math
-from collections.abc import Callable
+from collections.abc import Callable, Set
 from random import Random
 from typing import Any
 
@@ -69,8 +69,8 @@ class PlanSupervisor:
         self.state = "inactive"
         self.timer_s = math.inf
         self._timebase_id = b""
-        # The timebase, and each relay with whether it was a root, and displaced or deaf.
-        self._reviewed_inputs: tuple[bytes, set[tuple[int, bool, bool]]] | None = None
+        # The timebase, and each relay with the states whose change needs a revision.
+        self._reviewed_inputs: tuple[bytes, Set[tuple[int, ...]]] | None = None
         self._demand = DemandMonitor(0)
         self._tick: Steps[None] | None = None  # While a plan is being computed.
         self._standby_end_s = self._heartbeat_due_s = self._settled_s = self._review_due_s = -math.inf
@@ -148,10 +148,17 @@ class PlanSupervisor:
         template = RelayPlan(effective_s % 0xFFFF + 1, effective_s, frequency=0, period_s=0)
         displaced = self._table.find_displaced_relays(self.shares, now_s)
         reported = gateways.keys() & self._table.links
+        links = self._table.links
         inputs = (
             timebase_id,
             {
-                (relay, relay == gateways[relay], relay in displaced or self._table.links[relay].is_deaf)
+                (
+                    relay,
+                    relay == gateways[relay],
+                    relay in displaced,
+                    links[relay].is_deaf,
+                    links[relay].needs_first_frequency,
+                )
                 for relay in reported
             },
         )

@@ -249,6 +249,9 @@ class SurveyTable:
             relay_levels_db=levels_db,
             handheld_levels_db=estimate_handheld_levels(density.select_nearby_links(levels_db), sizes),
             utilizations=utilizations,
+            first_frequency_relays=frozenset(
+                relay for relay in gateways if self.links[relay].needs_first_frequency
+            ),
             cells=number_handhelds(sizes),
             failed_links=frozenset(
                 frozenset(ends)

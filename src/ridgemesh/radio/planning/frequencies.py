@@ -98,11 +98,20 @@ def sum_conflicts(conflicts: Conflicts, frequencies: Mapping[int, int]) -> float
 
 
 def assign_frequencies(
-    forest: Forest, conflicts: Conflicts, frequency_count: int, previous: Mapping[int, int], random: Random
+    forest: Forest,
+    conflicts: Conflicts,
+    frequency_count: int,
+    previous: Mapping[int, int],
+    pinned: Set[int],
+    random: Random,
 ) -> Steps[dict[int, int]]:
-    """Return each relay's home frequency, found by simulated annealing. Leaving `previous` has a cost."""
+    """Return each relay's home frequency, found by simulated annealing. Leaving `previous` has a cost.
+
+    The `pinned` relays get frequency 0.
+    """
     previous = {relay: frequency for relay, frequency in previous.items() if frequency < frequency_count}
     frequencies = {relay: previous.get(relay, random.randrange(frequency_count)) for relay in forest.relays}
+    frequencies |= dict.fromkeys(pinned & frequencies.keys(), 0)
     costs = {relay: [0.0] * frequency_count for relay in forest.relays}  # Of each choice, given the others.
     for address, relay in forest.relays.items():
         costs[address][0] = _CONTENTION_CONFLICT * (relay.handheld_count + relay.subtree_handheld_count + 1)
@@ -111,7 +120,11 @@ def assign_frequencies(
             costs[address][previous[address]] -= forest.settings.frequency_change_cost * handheld_count
         for other, conflict in conflicts[address].items():
             costs[address][frequencies[other]] += conflict
-    moves = [(relay, frequency) for relay in forest.relays for frequency in range(frequency_count)]
+    moves = [
+        (relay, frequency)
+        for relay in forest.relays
+        for frequency in range(1 if relay in pinned else frequency_count)
+    ]
     round_count = _REVISION_ROUND_COUNT if previous else _ROUND_COUNT
     for temperature in list_temperatures(
         _REVISION_TEMPERATURE if previous else _INITIAL_TEMPERATURE, round_count

@@ -72,7 +72,12 @@ def compute_plan(
         density.add_unreported_links(survey) if is_dense else survey, forest, leaves
     )
     frequencies = yield from assign_frequencies(
-        forest, conflicts, frequency_count, previous.frequencies if previous else {}, random
+        forest,
+        conflicts,
+        frequency_count,
+        previous.frequencies if previous else {},
+        survey.first_frequency_relays,
+        random,
     )
     shares: dict[int, RelayPlan] = {}
     for root in forest.roots:

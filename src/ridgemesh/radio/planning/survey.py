@@ -18,6 +18,7 @@ class Survey(NamedTuple):
     handheld_levels_db: Levels  # By handheld, then by relay. Each level is taken for both directions.
     failed_links: frozenset[frozenset[int]] = frozenset()  # They count as the weakest possible.
     utilizations: Mapping[int, float] = {}  # As running cells have measured them.
+    first_frequency_relays: frozenset[int] = frozenset()  # They serve a handheld that cannot retune.
     cells: Mapping[int, int] = {}  # The relay of each handheld whose levels are only estimates.
 
     def list_links(self, relay: int) -> dict[int, float]:

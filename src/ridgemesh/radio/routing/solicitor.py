@@ -32,6 +32,10 @@ class Solicitor:
         self._backoff_s, self._allowed_s = _BACKOFF_MIN_S, now_s
         self.start_soliciting(self._target, _RESTART_ATTEMPT_COUNT, now_s + self._context.draw_delay_s(0, 1))
 
+    def solicit_once(self, target: int, now_s: float) -> None:
+        """Make one solicitation due at `now_s`, whatever the backoff."""
+        self._target, self._remaining_count, self.due_s = target, 1, now_s
+
     def defer_solicitation(self, now_s: float) -> None:
         """Wait for the answer to another node's solicitation."""
         self._allowed_s = now_s + self._context.draw_delay_s(self._backoff_s, 1.5 * self._backoff_s)

@@ -4,6 +4,7 @@ import math
 from typing import Any
 
 from ridgemesh.radio.access.cells.congestion import CellCongestionControl
+from ridgemesh.radio.access.cells.fixed_frequency import is_frequency_request
 from ridgemesh.radio.access.cells.load import Activity
 from ridgemesh.radio.access.cells.plan import (
     PLAN_BYTES_MAX,
@@ -100,6 +101,17 @@ class RelayCellAccess(SwitchingAccess):
             self._frame_end_s = now_s + self._parts.context.parameters.get_airtime_s(len(data))
             self._untimely_frame_count += 1
         return data
+
+    def needs_first_frequency(self, now_s: float) -> bool:
+        """Return whether a handheld that cannot leave frequency 0 has lately asked for this relay."""
+        return self._schedule.discovery.needs_first_frequency(now_s)
+
+    def receive_bytes(self, data: bytes, margin_db: float | None, now_s: float) -> Frame | None:
+        router, solicited_s = self._station.router, self._station.router.solicited_s
+        frame = super().receive_bytes(data, margin_db, now_s)
+        if router.solicited_s != solicited_s and is_frequency_request(data):
+            self._schedule.discovery.record_frequency_request(now_s)
+        return frame
 
     def handle_modem_ready(self, now_s: float) -> None:
         if now_s <= self._frame_end_s + _FRAME_DELAY_MAX_S:

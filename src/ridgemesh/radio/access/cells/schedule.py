@@ -105,7 +105,7 @@ class RelaySchedule:
         self._emergency_due_s = math.inf
         if (data := self._send_early_copy(now_s)) or now_s < self._idle_end_s:
             return data
-        if self._station.modem.frequency != self.frequency:  # A scan has ended.
+        if self._station.modem.frequency != self.frequency:  # An announcement or a scan has ended.
             self._station.modem.change_frequency(self.frequency, now_s)
             return None
         return self._start_activity(now_s)
@@ -165,6 +165,7 @@ class RelaySchedule:
                 station.load.record_work(limit_s - now_s, now_s)
                 return None
         if data := self.discovery.send_announcement(self.frequency, limit_s, now_s):
+            self._idle_end_s = max(self.discovery.listening_end_s, now_s)
             return data
         is_idle = not (cell_entries or cell.measure_wait_s([], now_s))
         if scan_end_s := self.discovery.start_scan(self.frequency, is_idle, limit_s, now_s):
