@@ -6,6 +6,7 @@ or the gateway refused that very packet at a promised limit. Such replies are co
 
 import math
 from collections import Counter
+from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import Any
 from zlib import crc32
@@ -31,6 +32,7 @@ FLOOD_RECOVERY_S = 240
 
 _BACKBONE_TRANSIT_S = 5
 _SOCKET_READ_S = 1
+_PREFIX_BYTES = 8
 
 
 @dataclass(slots=True)
@@ -53,6 +55,43 @@ class _Copy:
     is_lost_in_modem: bool = False  # Its frame was in the modem's queue at a power loss.
 
 
+class ContentIndex:
+    """Finds the earliest added content that a plaintext contains, in a time independent of their number."""
+
+    def __init__(self) -> None:
+        self._sequences: dict[bytes, dict[bytes, int]] = {}  # By prefix, then by content.
+        self._short_prefixes: set[bytes] = set()
+        self._added_count = 0
+
+    def add_content(self, content: bytes) -> None:
+        self._added_count += 1
+        self._sequences.setdefault(content[:_PREFIX_BYTES], {}).setdefault(content, self._added_count)
+        if len(content) < _PREFIX_BYTES:
+            self._short_prefixes.add(content)
+
+    def remove_content(self, content: bytes) -> None:
+        prefix = content[:_PREFIX_BYTES]
+        del self._sequences[prefix][content]
+        if not self._sequences[prefix]:
+            del self._sequences[prefix]
+            self._short_prefixes.discard(prefix)
+
+    def find_content(self, plaintext: bytes) -> bytes:
+        """Return an empty content if there is none."""
+        if len(self._sequences) <= 2 * len(plaintext):
+            prefixes: Iterable[bytes] = filter(plaintext.__contains__, self._sequences)
+        else:
+            substrings = [plaintext[offset : offset + _PREFIX_BYTES] for offset in range(len(plaintext))]
+            prefixes = [*filter(self._sequences.__contains__, substrings), *self._short_prefixes]
+        matches = (
+            (sequence, content)
+            for prefix in prefixes
+            for content, sequence in self._sequences[prefix].items()
+            if content in plaintext
+        )
+        return min(matches, default=(0, b""))[1]
+
+
 class ReplyChecker:
     def __init__(self, context: CheckContext) -> None:
         self.contacts = ContactLog(context)
@@ -63,6 +102,7 @@ class ReplyChecker:
         self._names = {identity.address: name for name, identity in context.district.identities.items()}
         self._outcomes: Counter[str] = Counter()
         self._pending: dict[bytes, list[_Copy]] = {}  # By content.
+        self._index = ContentIndex()  # Of `_pending`.
         self._decoding_times_s: dict[bytes, float] = {}  # By content.
         self._alternative_ids: dict[bytes, tuple[int, int]] = {}  # By content; with the handheld.
         self._alternative_times_s: dict[tuple[int, int] | None, float] = {}  # Of transmission, by id.
@@ -91,12 +131,13 @@ class ReplyChecker:
             self._record_result(gateway, decoded.result)
         if not decoded.is_tagged:  # An announce has the public key of a path response, and hands nothing on.
             return
-        content = self._find_content(decoded.plaintext)
+        content = self._index.find_content(decoded.plaintext)
         copies = self._pending.get(content, [])
         is_challenge = decoded.delivery_id is None and not decoded.member_packet
         if copies and is_challenge and all(self._is_stale(copy, gateway) for copy in copies):
             self._outcomes["gateway_down"] += 1
-            del self._pending[content], self._delivery_ids[content]  # An answer makes it pending again.
+            self._pop_copies(content)
+            del self._delivery_ids[content]  # An answer makes it pending again.
             return
         for copy in copies:
             if copy.gateway == gateway:
@@ -113,7 +154,7 @@ class ReplyChecker:
         reply = self.contacts.find_reply(gateway, packet, decoded)
         if reply and not reply.is_from_member:
             self.loads[gateway].outsider_airtime.record_reply(reply, packet)
-        content = self._find_content(decoded.plaintext)
+        content = self._index.find_content(decoded.plaintext)
         copies = self._pending.get(content)
         # The transmission of a sender's retry must not hide that an earlier copy was dropped.
         is_retry = copies and all(copy.delivery_id not in (None, decoded.delivery_id) for copy in copies)
@@ -135,10 +176,11 @@ class ReplyChecker:
         elif reply and not self._is_repetition(reply, decoded):
             self._delivery_ids[reply.content] = decoded.delivery_id
             self._pending[reply.content] = [self._create_copy(reply, gateway, packet, decoded)]
+            self._index.add_content(reply.content)
             self._context.scheduler.call_at(now_s + REPLY_TIMEOUT_S, self._check_reply, reply.content)
 
     def record_transmitted_content(self, content: bytes) -> None:
-        copies = self._pending.pop(content, None)
+        copies = self._pop_copies(content)
         self._outcomes["forwarded"] += copies is not None
         # One transmission serves every copy that was waiting for it.
         alternative_ids = [
@@ -215,9 +257,10 @@ class ReplyChecker:
             now_s - decoded.sender_clock_s - self._clock_offsets_s.get(decoded.session_id, -math.inf),
         )
 
-    def _find_content(self, plaintext: bytes) -> bytes:
-        """Return the pending content that `plaintext` carries, or an empty one."""
-        return next(filter(plaintext.__contains__, self._pending), b"")
+    def _pop_copies(self, content: bytes) -> list[_Copy] | None:
+        if content in self._pending:
+            self._index.remove_content(content)
+        return self._pending.pop(content, None)
 
     def _check_reply(self, content: bytes) -> None:
         """Record the outcome of the reply with `content`, unless a gateway can still transmit it."""
@@ -231,7 +274,7 @@ class ReplyChecker:
             return
         outcome = next(filter(None, map(self._find_cause, known)), "dropped")
         self._outcomes[outcome] += 1
-        del self._pending[content]
+        self._pop_copies(content)
         if outcome == "dropped":
             copy = known[0]
             detail = f"dropped a reply for {copy.reply.handheld} that arrived at {copy.received_at_s:.2f} s"
