@@ -2,7 +2,8 @@
 
 Nearly all late messages of a district are in one tree, which costs a sixth of the district's CPU time.
 Its handhelds neither walk nor have another tree to move to, and no other tree shares its frequencies, so
-confirm a gain with `--trees 0`. journal/cell-scheduler.md has the results. Exits 1 if a promise is broken.
+confirm a gain with `--trees 0`, which runs whole districts with a learned plan.
+journal/cell-scheduler.md has the results. Exits 1 if a promise is broken.
 """
 
 import math
@@ -26,6 +27,7 @@ from ridgemesh.testbed.sim.simulator import Simulator
 HARD_SEEDS = "3001,3402,5001,5004,5006,5008,5012,5013"
 ON_TIME_S = 120
 USEFUL_MARGIN_DB = 4
+START_DELAY_S = 35  # From the first message until cells start, as with a learned plan.
 
 
 def find_busiest_trees(document, tree_count):
@@ -68,29 +70,36 @@ def extract_trees(document, tree_count):
 
 def create_simulator(seed, load, repeat_index, tree_count, **options):
     """`repeat_index` changes the run's random draws, but neither the district nor its traffic."""
-    defaults = {"coordinators": 2, "warmup": 900, "duration": 1200, "drain": ON_TIME_S + 5}
-    document = generate_scenario(
-        GeneratorOptions(
-            seed, load, field=True, command=True, frequencies=8, given_plan=True, **defaults | options
-        )
-    )
-    document = extract_trees(document, tree_count) if tree_count else document
+    defaults = {"coordinators": 2, "drain": ON_TIME_S + 5, "field": True, "command": True}
+    options = defaults | options | {"given_plan": bool(tree_count)}
+    document = generate_scenario(GeneratorOptions(seed, load, **options))
+    if tree_count:
+        document = extract_trees(document, tree_count)
+        document["warmup_s"] += 2 * START_DELAY_S  # A given plan starts halfway through the warm-up.
+        document["duration_s"] -= 2 * START_DELAY_S
     document["backbone"] |= {"destinations": 200, "announces_per_s": 1}
     document["events"] = [event for event in document["events"] if event["type"] != "announce_burst"]
     return Simulator(parse_scenario(document | {"seed": seed + 10_000 * repeat_index}))
 
 
 def measure_run(simulator):
-    """Return the sorted times to proof, the proofs an hour, and the number of violations."""
-    violation_count, scenario = len(simulator.run_scenario()["violations"]), simulator.scenario
+    """Return the sorted times to proof, those of emergencies, the proofs an hour, and the broken promises."""
+    promises = [violation["promise"] for violation in simulator.run_scenario()["violations"]]
+    scenario = simulator.scenario
     records = simulator.runner.recorder.messages.records.values()
-    times_s = sorted(
-        (record.delivered_at_s or math.inf) - record.event.at_s
+    results = sorted(
+        ((record.delivered_at_s or math.inf) - record.event.at_s, record.event.is_emergency)
         for record in records
         if scenario.is_measured(record.event.at_s)
     )
     proof_count = sum(scenario.is_measured(record.delivered_at_s or 0) for record in records)
-    return times_s, 3600 * proof_count / scenario.duration_s, violation_count
+    emergencies_s = [time_s for time_s, is_emergency in results if is_emergency]
+    return (
+        [time_s for time_s, _ in results],
+        emergencies_s,
+        3600 * proof_count / scenario.duration_s,
+        promises,
+    )
 
 
 def run_case(arguments, options):
@@ -105,26 +114,31 @@ def run_case(arguments, options):
 @click.option("--overload", type=float, default=1.0, help="As for `ridgemesh scenario`.")
 @click.option("--overload-duration", type=int, default=900, help="As for `ridgemesh scenario`.")
 @click.option("--crowd", default="", help="As for `ridgemesh scenario`.")
+@click.option("--frequencies", type=int, default=8, show_default=True, help="As for `ridgemesh scenario`.")
+@click.option("--warmup", type=click.IntRange(600), default=1200, show_default=True, help="Half has traffic.")
 @click.option("--duration", type=click.IntRange(1), default=1200, show_default=True, help="Measured seconds.")
 @click.option("--jobs", "job_count", type=click.IntRange(1), help="Processes. Default: one per core.")
 def main(seeds, loads, repeat_count, tree_count, job_count, **options):
     cases = list(product(seeds, loads, range(repeat_count), [tree_count]))
-    late_shares, has_violation = {load: [] for load in loads}, False
+    late_shares, emergencies_s, has_violation = {load: [] for load in loads}, [], False
     with ProcessPoolExecutor(job_count or os.cpu_count()) as executor:
         results = executor.map(run_case, cases, [options] * len(cases))
-        for (seed, load, *_), (times_s, goodput, violation_count) in zip(cases, results, strict=True):
+        for (seed, load, *_), (times_s, urgent_s, goodput, promises) in zip(cases, results, strict=True):
+            emergencies_s += urgent_s
             late_shares[load].append(sum(time_s > ON_TIME_S for time_s in times_s) / len(times_s))
             p50_s, p90_s, p99_s = (times_s[len(times_s) * percent // 100] for percent in (50, 90, 99))
             click.echo(
-                f"{seed} {load}/h: {late_shares[load][-1]:.2%} of {len(times_s)} late, "
-                f"{p50_s:.0f}/{p90_s:.0f}/{p99_s:.0f} s, {goodput:.0f} proofs/h, {violation_count} violations"
+                f"{seed} {load}/h: {late_shares[load][-1]:.2%} late, "
+                f"{p50_s:.0f}/{p90_s:.0f}/{p99_s:.0f} s, {goodput:.0f}/h {' '.join(sorted(set(promises)))}"
             )
-            has_violation |= bool(violation_count)
+            has_violation |= bool(promises)
     for load, shares in late_shares.items():
         click.echo(
             f"{load}/h: {statistics.mean(shares):.2%} late, median {statistics.median(shares):.2%}, "
             f"{sum(share <= 0.01 for share in shares)} of {len(shares)} pass"
         )
+    counts = [sum(time_s > limit_s for time_s in emergencies_s) for limit_s in (60, ON_TIME_S)]
+    click.echo(f"{len(emergencies_s)} emergencies: {counts[0]} over 60 s, {counts[1]} late")
     sys.exit(has_violation)
 
 

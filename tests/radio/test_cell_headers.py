@@ -82,17 +82,11 @@ HEADERS = {
         st.sampled_from(cell_headers.REQUEST_SIZES_BYTES),
         st.booleans(),
         byte_values,
-        st.just(False),
-    ).filter(lambda header: header.request_bytes or not header.is_emergency),
-    "standing": st.builds(
-        SlotHeader,
-        unicast_addresses,
-        st.integers(0, 3),
-        st.sampled_from(SlotAccess),
-        st.sampled_from(cell_headers.STANDING_SIZES_BYTES),
-        st.just(False),
-        byte_values,
-        st.just(True),
+        st.booleans(),
+        draw_multiple(cell_headers.SLACK_STEP_S, 0, 63),
+    ).filter(lambda header: header.request_bytes or header.inquiry_age_s),
+    "plain_slot": st.builds(
+        SlotHeader, unicast_addresses, st.integers(0, 3), st.sampled_from(SlotAccess), *[st.just(0)] * 5
     ),
 }
 

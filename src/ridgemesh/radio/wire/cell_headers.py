@@ -32,9 +32,11 @@ SLOT_PAYLOAD_BYTES = 3, 20, 32, 44  # An update, a location, a short text and mo
 GRANT_BYTES = 3
 GRANT_BYTES_MAX = 511
 # A request names the first of these sizes that is enough. The last ones hold two fragments and a few texts.
-REQUEST_SIZES_BYTES = (*range(0, 160, 4), *range(160, 296, 8), *range(296, 360, 16))
+REQUEST_SIZES_BYTES = (0, *range(12, 74), *range(74, 334, 4))
 REQUEST_BYTES_MAX = REQUEST_SIZES_BYTES[-1]
-STANDING_SIZES_BYTES = 20, 40, 64  # Of standing requests, which have the remaining codes.
+REQUEST_BYTES = 2
+SLACK_STEP_S = 4
+SLACK_MAX_S = 63 * SLACK_STEP_S
 BACKLOG_STEP_BYTES = 2
 BACKLOG_BYTES_MAX = 254 * BACKLOG_STEP_BYTES
 PACE_PERIODS_S = range(8, 40, 2)
@@ -52,7 +54,7 @@ _NEEDED_PERIOD_STEPS_PER_S = 8
 _UNSOLICITED_CODE = 255  # As the backlog of a response.
 _PRICE_SCALE = 40  # Of the square root, which keeps low prices exact.
 _RETRY_FLAG, _REQUEST_FLAG = 1, 2  # In a slot's type. The first is the high bit of its `SlotAccess`.
-_EMERGENCY_FLAG, _INQUIRY_FLAG = 0x80, 0x40  # In its request.
+_SIZE_BITS, _SLACK_BITS = 7, 6  # Of its request, after three flags.
 
 
 class HeaderType(IntEnum):
@@ -158,6 +160,7 @@ class SlotHeader(NamedTuple):
     is_emergency: bool = False  # Of the request.
     inquiry_age_s: int = 0  # If not 0, it has missed a proof that is at most this old.
     is_standing: bool = False  # The request is for messages that the handheld only expects.
+    slack_s: int = 0  # Of the request: how long its packets can wait and still be proven in time.
 
     @property
     def is_granted(self) -> bool:
@@ -289,11 +292,10 @@ def encode_slot_header(handheld: int, header: SlotHeader) -> tuple[int, bytes]:
     header_type = HeaderType.SLOT | header.access >> 1
     if not (header.request_bytes or header.inquiry_age_s):
         return header_type, fields
-    request = bisect_left(REQUEST_SIZES_BYTES, header.request_bytes) | _EMERGENCY_FLAG * header.is_emergency
-    if header.is_standing:
-        request = len(REQUEST_SIZES_BYTES) + STANDING_SIZES_BYTES.index(header.request_bytes)
-    inquiry = header.inquiry_age_s.to_bytes() if header.inquiry_age_s else b""
-    return header_type | _REQUEST_FLAG, fields + (request | _INQUIRY_FLAG * len(inquiry)).to_bytes() + inquiry
+    flags = header.is_emergency << 2 | header.is_standing << 1 | bool(header.inquiry_age_s)
+    request = (flags << _SIZE_BITS | bisect_left(REQUEST_SIZES_BYTES, header.request_bytes)) << _SLACK_BITS
+    fields += (request | header.slack_s // SLACK_STEP_S).to_bytes(REQUEST_BYTES)
+    return header_type | _REQUEST_FLAG, fields + header.inquiry_age_s.to_bytes() * bool(header.inquiry_age_s)
 
 
 def parse_slot_header(header_type: int, body: bytes) -> tuple[int, SlotHeader, int]:
@@ -302,14 +304,16 @@ def parse_slot_header(header_type: int, body: bytes) -> tuple[int, SlotHeader, i
     sequence, access = divmod(slot_id >> ADDRESS_BITS, 2)
     header = SlotHeader(relay, sequence, SlotAccess((header_type & _RETRY_FLAG) << 1 | access))
     if header_type & _REQUEST_FLAG:
-        request, has_inquiry = body[offset], bool(body[offset] & _INQUIRY_FLAG)
+        request, slack = divmod(body[offset] << 8 | body[offset + 1], 1 << _SLACK_BITS)
+        flags, size = divmod(request, 1 << _SIZE_BITS)
         header = header._replace(
-            request_bytes=(REQUEST_SIZES_BYTES + STANDING_SIZES_BYTES)[request % _INQUIRY_FLAG],
-            is_standing=request % _INQUIRY_FLAG >= len(REQUEST_SIZES_BYTES),
-            is_emergency=bool(request & _EMERGENCY_FLAG),
-            inquiry_age_s=body[offset + 1] if has_inquiry else 0,
+            request_bytes=REQUEST_SIZES_BYTES[size],
+            is_emergency=bool(flags & 4),
+            inquiry_age_s=body[offset + REQUEST_BYTES] if flags & 1 else 0,
+            is_standing=bool(flags & 2),
+            slack_s=slack * SLACK_STEP_S,
         )
         if not (header.request_bytes or header.inquiry_age_s):
             raise MalformedPacketError(f"slot has {request=:#x}, which asks for nothing")
-        offset += 1 + has_inquiry
+        offset += REQUEST_BYTES + (flags & 1)
     return slot_id & ADDRESS_MASK, header, offset

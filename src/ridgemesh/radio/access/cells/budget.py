@@ -4,7 +4,7 @@ from collections.abc import Iterable
 
 from ridgemesh.radio.access.cells.requests import GrantRequest
 from ridgemesh.radio.access.cells.timing import SLOT_HEADER_BYTES, SlotTiming
-from ridgemesh.radio.wire.cell_headers import GRANT_BYTES, GRANT_BYTES_MAX, GRANT_COUNT_MAX
+from ridgemesh.radio.wire.cell_headers import GRANT_BYTES, GRANT_BYTES_MAX, GRANT_COUNT_MAX, REQUEST_BYTES
 
 
 class FrameBudget:
@@ -19,8 +19,9 @@ class FrameBudget:
         self.requesters: set[int] = set()
 
     def add_requests(self, requests: Iterable[GrantRequest]) -> None:
-        for address, payload_bytes, *_ in requests:
-            if address not in self.requesters and self.add_item(0, [address], payload_bytes):
+        for request in requests:
+            address = request.address
+            if address not in self.requesters and self.add_item(0, [address], request.payload_bytes):
                 self.requesters.add(address)
 
     def add_item(self, size_bytes: int, handhelds: list[int], grant_bytes: int) -> bool:
@@ -29,7 +30,7 @@ class FrameBudget:
         grant_bytes_max = min(self.GRANT_BYTES_MAX, self._timing.frame_bytes_max - SLOT_HEADER_BYTES)
         for handheld in handhelds:
             previous_bytes = self.grants.get(handheld)
-            grants[handheld] = min((previous_bytes or 0) + grant_bytes, grant_bytes_max)
+            grants[handheld] = min(max((previous_bytes or 0) + grant_bytes, REQUEST_BYTES), grant_bytes_max)
             granted_s += compute_slot_s(grants[handheld])
             if previous_bytes is None:
                 size_bytes += GRANT_BYTES

@@ -1,6 +1,7 @@
 """The link layer's timers at a node that can be in a cell."""
 
 from ridgemesh.core.radio_packet import Packet
+from ridgemesh.radio.access.cells.deadlines import compute_wait_max_s
 from ridgemesh.radio.access.congestion import CongestionControl
 from ridgemesh.radio.link.queue import QueueEntry
 from ridgemesh.radio.wire.cell_headers import Pace
@@ -25,6 +26,9 @@ class CellCongestionControl(CongestionControl):
     @property
     def answer_window_share(self) -> float:
         return _ANSWER_WINDOW_SHARE if self.is_in_cell else 1.0
+
+    def compute_wait_max_s(self) -> float:
+        return compute_wait_max_s(self.pace, max(len(self._router.list_ancestors()) - 1, 0))
 
     def draw_first_delay_s(self, packet: Packet, now_s: float) -> float:
         return 0.0 if self.is_in_cell else super().draw_first_delay_s(packet, now_s)

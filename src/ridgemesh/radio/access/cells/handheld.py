@@ -3,6 +3,7 @@
 import math
 
 from ridgemesh.radio.access.cells.congestion import CellCongestionControl
+from ridgemesh.radio.access.cells.demand import DemandEstimator
 from ridgemesh.radio.access.cells.load import get_planner_settings
 from ridgemesh.radio.access.cells.selection import CellTable
 from ridgemesh.radio.access.cells.slots import SlotClient
@@ -49,6 +50,7 @@ class HandheldCellAccess(SwitchingAccess):
         self._table = CellTable(settings, context.parameters.frequency_count, context.random)
         self._sweep = BroadcastSweep(parts, self._modem)
         self._client: SlotClient | None = None
+        self._demand = DemandEstimator()
         self._announcements: dict[int, CellAnnouncement] = {}  # By relay, until `_change_due_s`.
         self._scan_end_s = self._timeout_s = math.inf
         self._was_idle = False  # At the last cell frame.
@@ -95,7 +97,9 @@ class HandheldCellAccess(SwitchingAccess):
         cell = self._table.cells[relay]
         if not (self._client and self._client.relay == relay and self._mode is not AccessMode.CONTENTION):
             failure_count = self._client.failure_count // 2 if self._client else 0  # Others may move too.
-            self._client = SlotClient(self._parts, self._modem, self._timing, relay, cell, failure_count)
+            self._client = SlotClient(
+                self._parts, self._modem, self._timing, relay, cell, failure_count, self._demand
+            )
             link = self._parts.link
             link.settle_entries([], link.list_entries(EntryState.SENT), 0, now_s)
         self._enter_cell()
@@ -198,6 +202,7 @@ class HandheldCellAccess(SwitchingAccess):
         parts = self._parts
         parts.router.set_preferred_parent(client.relay, now_s)
         self._congestion.pace = header.pace
+        client.wait_max_s = self._congestion.compute_wait_max_s()
         if frame.hops:
             parts.forwarder.receive_hops(frame, data, now_s)
         client.receive_cell_frame(frame, header, len(data), now_s)

@@ -22,9 +22,9 @@ _SLOTS_PER_S = 0.15
 _SLOTS_PER_ACCESS = 2.4
 _SLOTS_PER_S_PER_LEVEL = 0.12
 # The longer requests wait, the more of the time goes to grants instead.
-_SLOT_FACTOR_MAX, _SLOT_FACTOR_MIN, _SLOT_FACTOR_PER_WAIT_S = 1.2, 0.55, 0.009
+_SLOT_FACTOR_MAX, _SLOT_FACTOR_MIN, _SLOT_FACTOR_PER_WAIT_S = 1.2, 0.7, 0.009
 # A collision looks like an empty slot, and the more there are, the fewer retries arrive to show them.
-_LEVEL_CHANGES = {SlotAccess.FIRST_ATTEMPT: -0.1, SlotAccess.RETRY: 0.08, SlotAccess.LATE_RETRY: 0.4}
+_LEVEL_CHANGES = {SlotAccess.FIRST_ATTEMPT: -0.12, SlotAccess.RETRY: 0.14, SlotAccess.LATE_RETRY: 0.5}
 _PRICE_PER_LEVEL = 0.5
 _CONGESTION_DECAY_PER_S = 0.007
 _CONGESTION_LEVEL_MAX = 5.0
@@ -82,7 +82,7 @@ class CellLoad:
 
     @property
     def needed_period_s(self) -> float:
-        return compute_needed_period_s(self.utilization, self.wait_s, self._priced_wait_s)
+        return compute_needed_period_s(self.utilization, self.wait_s)
 
     def compute_cell_price(self, now_s: float) -> float:
         """Collisions count as no work, so the congestion level has a price of its own."""

@@ -14,12 +14,12 @@ from ridgemesh.radio.wire.frame import Hop, encode_hop
 _PRIORITY_S = 17.0
 _PLAN_PRIORITY_S = 300.0
 _MEMBER_KINDS = PacketKind.MESSAGE, PacketKind.PROOF
-_ANSWER_KINDS = PacketKind.PROOF, PacketKind.OUTSIDER_PROOF, PacketKind.LINK
+ANSWER_KINDS = PacketKind.PROOF, PacketKind.OUTSIDER_PROOF, PacketKind.LINK
 # As items of a handheld's frame.
-_PROOF_BYTES = 51
+_PROOF_BYTES = 52
 _OUTSIDER_PROOF_BYTES = 82
-_FRAGMENT_BYTES = 130
-_ANSWERED_ATTEMPT_COUNT = 3  # Later attempts get an empty slot, because the handheld has probably left.
+_FRAGMENT_BYTES = 230
+_ANSWERED_ATTEMPT_COUNT = 2  # Later attempts get an empty slot, because the handheld has probably left.
 
 
 class Candidate(NamedTuple):
@@ -38,7 +38,7 @@ def create_candidate(context: RadioContext, link: LinkLayer, entry: QueueEntry, 
         is_handheld(entry.source) and is_handheld(entry.destination)
     )
     age_s = compute_age_s(entry.queued_stamp, now_s)
-    age_s += _PRIORITY_S * ((entry.kind in _ANSWER_KINDS) + has_long_path)
+    age_s += _PRIORITY_S * ((entry.kind in ANSWER_KINDS) + has_long_path)
     if get_whole_kind(hop.packet) == PacketKind.PLAN:  # It may end the overload that would delay it.
         age_s += _PLAN_PRIORITY_S
     size_bytes = len(encode_hop(hop, context.own_address, is_handheld(context.own_address), True))

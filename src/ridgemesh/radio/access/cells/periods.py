@@ -13,7 +13,6 @@ Span = tuple[float, float]  # The start and the duration of a visit.
 _PERIOD_MIN_S, _PERIOD_MAX_S = 12.0, 18.0
 _LOW_UTILIZATION, _HIGH_UTILIZATION = 0.6, 0.95
 _PERIOD_PER_WAIT = 0.25
-_OVERLOAD_WAIT_S, _OVERLOAD_MAX_S = 55.0, 9.0  # Messages are then late anyway, so only throughput counts.
 _RISE_RATE, _FALL_RATE = 0.06, 0.03  # In seconds of the period for each second.
 _SPREAD = 0.07  # Unequal periods keep two trees from colliding in every period.
 _GOLDEN_RATIO = 1.618
@@ -28,12 +27,11 @@ _FIRST_DEADLINE_S, _FIRST_DEADLINE_SHARE = 3.5, 0.2
 _LAST_DEADLINE_SHARE = 0.65
 
 
-def compute_needed_period_s(utilization: float, wait_s: float, lasting_wait_s: float) -> float:
-    """`wait_s` is the current delay by a backlog, and `lasting_wait_s` its mean over minutes."""
+def compute_needed_period_s(utilization: float, wait_s: float) -> float:
+    """`wait_s` is the current delay by a backlog."""
     share = max(utilization - _LOW_UTILIZATION, 0) / (_HIGH_UTILIZATION - _LOW_UTILIZATION)
     period_s = _PERIOD_MIN_S + share * (_PERIOD_MAX_S - _PERIOD_MIN_S) + _PERIOD_PER_WAIT * wait_s
-    overload_s = _PERIOD_PER_WAIT * max(min(wait_s, lasting_wait_s) - _OVERLOAD_WAIT_S, 0)
-    return min(period_s, _PERIOD_MAX_S) + min(overload_s, _OVERLOAD_MAX_S)
+    return min(period_s, _PERIOD_MAX_S)
 
 
 def approach_period_s(period_s: float, needed_s: float, root: int, elapsed_s: float) -> float:

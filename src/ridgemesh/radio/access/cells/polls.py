@@ -37,7 +37,6 @@ _GRANT_BYTES_MIN = 136  # The longest packet.
 _GRANT_GAIN = 2.2  # Times the mean response. The grant sets the timeout, so a larger one wastes time.
 _RETRY_GRANT_SHARE = 0.3
 _FULL_GRANT_BYTES = 60
-_THROTTLED_GRANT_SHARE = 0.5  # Of the mean response.
 # A long frame on a weak link can overlap an interferer's frame every time, which lengthens the backlog.
 _SHRINK_FACTOR = 0.6
 _GROWTH_BYTES = 80
@@ -70,8 +69,10 @@ class Poller:
         self.timer_s = math.inf
         self._started_s = self._interval_s = self._payload_s = 0.0  # Of the visit.
         self._poll_end_s = self._response_timeout_s = 0.0
+        self._long_response_s = 0.0  # A response of this duration has probably left packets behind.
+        self._omitted_bytes = 0  # Of the packets for which the last poll had no room.
         self._has_sent_update = False  # Since the last poll.
-        self._is_throttled = self._has_spare_time = False
+        self._has_spare_time = False
         self._is_poll_due = self._awaits_response = False
         self._probe: PollHeader | None = None  # It follows the poll that is on the air.
         self._probe_end_s = math.inf  # If the last frame is a probe: when it ends on a clear channel.
@@ -86,12 +87,12 @@ class Poller:
     def _was_probe_deferred(self) -> bool:
         return self._poll_end_s > self._probe_end_s + _PROBE_MARGIN_S
 
-    def start_exchange(self, child: ChildLink, interval_s: float, is_throttled: bool, now_s: float) -> None:
-        """The polls state `interval_s`. With `is_throttled`, they grant less than the child usually sends."""
+    def start_exchange(self, child: ChildLink, interval_s: float, now_s: float) -> None:
+        """The polls state `interval_s`."""
         load = self._station.load
         self.child, self._started_s, self.timer_s, self._interval_s = child.address, now_s, now_s, interval_s
         self._payload_s = self._poll_count = self._failure_count = 0
-        self._is_poll_due, self._awaits_response, self._is_throttled = True, False, is_throttled
+        self._is_poll_due, self._awaits_response = True, False
         needed_s = max(child.needed_period_s, load.needed_period_s)
         self._has_spare_time = needed_s <= _SPARE_PERIOD_MAX_S
 
@@ -138,8 +139,9 @@ class Poller:
         entries = [e for e in station.list_sent_entries(child.address) if e.frame_ids == sequence.to_bytes()]
         is_persistent = self._confirms or any(entry.is_emergency for entry in entries)
         retry_count_max = _PERSISTENT_RETRY_COUNT_MAX if is_persistent else _RETRY_COUNT_MAX
+        is_long = self._poll_end_s - self._probe_end_s > self._long_response_s
         has_left = self._was_probe_deferred and not (
-            is_persistent or (self._has_backlog and self._may_continue)
+            is_persistent or (self._may_continue and (self._has_backlog or is_long))
         )
         self._is_poll_due = self._failure_count <= retry_count_max and not has_left
         if sum(entry.payload_bytes for entry in entries) > _REPEATED_BYTES_MAX:
@@ -159,7 +161,9 @@ class Poller:
     def _finish_exchange(self, child: ChildLink, now_s: float) -> None:
         station, duration_s = self._station, min(now_s - self._started_s, child.interval_s)
         station.load.record_visit(duration_s, self._payload_s, station.period_s, now_s)
-        if self._has_met:
+        if self._has_met:  # A visit that was too short moves the next appointment away.
+            if backlog_bytes := min(child.backlog_bytes + self._omitted_bytes, BACKLOG_BYTES_MAX):
+                duration_s += station.timing.get_airtime_s(backlog_bytes)
             child = child._replace(duration_s=child.duration_s + MEAN_GAIN * (duration_s - child.duration_s))
         if self._poll_count:
             lag_s = child.lag_s if child.miss_count else max(child.interval_s - self._interval_s, 0)
@@ -197,6 +201,7 @@ class Poller:
         )
         payload_bytes = measure_beacon_bytes(beacon) + measure_bytes(selected)
         # Packets without a report may have been lost, and must not wait for the next visit then.
+        self._omitted_bytes = measure_bytes(omitted)
         self._has_backlog = bool(omitted or station.list_sent_entries(child.address))
         grant_bytes = self._plan_poll(child, payload_bytes, station.is_full(entries), departure_s, now_s)
         header = PollHeader(
@@ -239,6 +244,7 @@ class Poller:
                 may_continue=True,
                 confirms=True,
             )
+        self._long_response_s = timing.get_airtime_s(grant_bytes - _REPEATED_BYTES_MAX)
         self._poll_count, self._poll_bytes = self._poll_count + 1, len(data)
         self._has_beacon, self._is_poll_due = beacon is not None, False
         self._awaits_response = bool(payload_bytes or header.needs_response)
@@ -253,12 +259,16 @@ class Poller:
         end_s = now_s + timing.get_airtime_s(POLL_HEADER_BYTES + payload_bytes) + TRANSMIT_JITTER_S
         deadline_s = child.due_s + compute_deadline_s(self._interval_s, has_met=True)
         next_end_s = end_s + timing.exchange_s
-        has_time = next_end_s + _CONTINUATION_MARGIN_S < min(deadline_s, departure_s)
         takes_packets = not self._has_met or (self._may_continue and child.backlog_bytes > 0)
+        expected_bytes = child.backlog_bytes + child.mean_response_bytes * (not self._has_met)
+        response_s = timing.get_airtime_s(
+            round(min(expected_bytes, child.limit_bytes))
+        ) - timing.get_airtime_s(0)
+        has_time = next_end_s + response_s + _CONTINUATION_MARGIN_S < min(deadline_s, departure_s)
         self._may_continue = (
             has_time
             and self._poll_count + 1 < _POLL_COUNT_MAX
-            and (self._has_backlog or (takes_packets and not (is_full or self._is_throttled)))
+            and (self._has_backlog or (takes_packets and not is_full))
             and (
                 not (self._has_met or payload_bytes)
                 or next_end_s < self._children.find_next_child(child.address)[0] + _DELAY_MAX_S
@@ -283,8 +293,6 @@ class Poller:
         return not (self._has_spare_time or child.miss_count)
 
     def _estimate_demand_bytes(self, child: ChildLink) -> int:
-        if self._is_throttled:
-            return max(round(_THROTTLED_GRANT_SHARE * child.mean_response_bytes), _GRANT_BYTES_MIN)
         if self._has_met:  # The child has just reported its backlog.
             return child.backlog_bytes
         if self._uses_probe(child):
@@ -336,7 +344,7 @@ class Poller:
             )
         elif is_current:
             mean_bytes = child.mean_response_bytes
-            if self._poll_count <= self._failure_count + 1 and not self._is_throttled:
+            if self._poll_count <= self._failure_count + 1:
                 mean_bytes += MEAN_GAIN * (frame_bytes - RESPONSE_HEADER_BYTES - mean_bytes)
             child = child._replace(
                 timeout_share=child.timeout_share * (1 - _TIMEOUT_GAIN),

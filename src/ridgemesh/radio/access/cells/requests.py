@@ -1,49 +1,76 @@
 """The handhelds' requests for grants. A cell's backlog waits here, where it causes no collisions."""
 
+import math
 from typing import NamedTuple
 
 from ridgemesh.core.arena import Arena
-from ridgemesh.core.radio_packet import PacketKind
-from ridgemesh.radio.access.cells.timing import STANDING_DELAY_S
+from ridgemesh.radio.access.cells.deadlines import STANDING_LEAD_S, TIMELY_SLACK_MAX_S, get_grace_s
 from ridgemesh.radio.link.queue import compute_age_s, create_stamp
 from ridgemesh.radio.tables import AddressTable
-from ridgemesh.radio.wire.cell_headers import SlotAccess, SlotHeader
-from ridgemesh.radio.wire.frame import ACK_BYTES, Frame
+from ridgemesh.radio.wire.cell_headers import REQUEST_SIZES_BYTES, SLACK_MAX_S, SlotHeader
+from ridgemesh.radio.wire.frame import Frame
 
 _REQUEST_COUNT = 40
 _GRANT_ATTEMPT_COUNT_MAX = 4
-# A request counts as this old at once: after failed attempts, for the rest of a fragmented packet, and for
-# packets that arrived while the previous request waited.
-_ACCESS_AGES_S = {SlotAccess.RETRY: 8.0, SlotAccess.LATE_RETRY: 25.0}
-_FRAGMENT_AGE_S, _FRAGMENTS_BYTES_MIN = 30.0, 180
-_INHERITED_AGE_SHARE, _INHERITED_AGE_MAX_S = 0.5, 20.0
+# After this many unused grants, or one fewer for a long grant, the handheld has probably left. Further grants
+# have only the room to repeat the request.
+_FULL_ATTEMPT_COUNT, _LONG_GRANT_BYTES = 3, 70
+_OVERDUE_SLACK_S, _OVERDUE_WAIT_S = 350.0, 30.0
+_NO_ACK = -1
 
 
 class GrantRequest(NamedTuple):
     address: int
-    payload_bytes: int
+    size_index: int  # In `REQUEST_SIZES_BYTES`.
     is_emergency: bool
     queued_stamp: int
-    ack: bytes  # Of the request's frame, if that had no packets. A prompt grant replaces it.
+    deadline_stamp: int
+    ack_prefix: (
+        int  # Half the first byte of the frame's id, if it had no packets. A prompt grant replaces it.
+    )
     attempt_count: int = 0
+
+    @property
+    def payload_bytes(self) -> int:
+        size_bytes = REQUEST_SIZES_BYTES[self.size_index]
+        is_absent = self.attempt_count + (size_bytes > _LONG_GRANT_BYTES) >= _FULL_ATTEMPT_COUNT
+        return 0 if is_absent and not self.is_emergency else size_bytes
+
+    @property
+    def needs_ack(self) -> bool:
+        return self.ack_prefix != _NO_ACK
 
     def measure_age_s(self, now_s: float) -> float:
         """It is negative until a standing request is due."""
-        return compute_age_s(self.queued_stamp, now_s + 2 * STANDING_DELAY_S) - 2 * STANDING_DELAY_S
+        return compute_age_s(self.queued_stamp, now_s + SLACK_MAX_S) - SLACK_MAX_S
+
+    def is_overdue(self, now_s: float) -> bool:
+        return self.measure_slack_s(now_s) > TIMELY_SLACK_MAX_S
+
+    def measure_slack_s(self, now_s: float) -> float:
+        """A request that has missed its deadline yields to those that can still meet theirs."""
+        slack_s = SLACK_MAX_S - compute_age_s(self.deadline_stamp, now_s + SLACK_MAX_S)
+        is_overdue = slack_s < -get_grace_s(REQUEST_SIZES_BYTES[self.size_index]) and not self.attempt_count
+        return slack_s + _OVERDUE_SLACK_S * is_overdue
 
 
 class RequestQueue(AddressTable[GrantRequest]):
     def __init__(self, arena: Arena) -> None:
-        super().__init__(arena, "cell_requests", _REQUEST_COUNT, f"H?H{ACK_BYTES}sB", GrantRequest)
+        super().__init__(arena, "cell_requests", _REQUEST_COUNT, "B?HHbB", GrantRequest)
 
     def list_requests(self, now_s: float) -> list[GrantRequest]:
-        """Return those that may get a grant, the oldest first."""
+        """Return those that may get a grant, the most urgent first."""
         requests = (request for request in self if request.attempt_count < _GRANT_ATTEMPT_COUNT_MAX)
-        return sorted(requests, key=lambda request: -request.measure_age_s(now_s))
+        return sorted(requests, key=lambda request: request.measure_slack_s(now_s))
 
     def measure_wait_s(self, now_s: float) -> float:
-        """Return how long the oldest request has waited for its first grant."""
-        return max([0.0, *(request.measure_age_s(now_s) for request in self if not request.attempt_count)])
+        """Return how long the oldest request has waited for its first grant. Overdue ones count little."""
+        waits_s = (
+            min(request.measure_age_s(now_s), _OVERDUE_WAIT_S if request.is_overdue(now_s) else math.inf)
+            for request in self
+            if not request.attempt_count
+        )
+        return max([0.0, *waits_s])
 
     def record_grants(self, granted: set[int], now_s: float) -> list[bytes]:
         """Count an attempt for each of `granted`. Return the acknowledgements that the others are owed."""
@@ -51,24 +78,35 @@ class RequestQueue(AddressTable[GrantRequest]):
         self.clear()
         for request in requests:
             attempt_count = request.attempt_count + (request.address in granted)
-            self.put_record(request._replace(ack=b"", attempt_count=attempt_count))
-        return [request.ack for request in requests if any(request.ack) and request.address not in granted]
+            self.put_record(request._replace(ack_prefix=_NO_ACK, attempt_count=attempt_count))
+        return [
+            (request.ack_prefix << 9 | request.address).to_bytes(2)
+            for request in requests
+            if request.needs_ack and request.address not in granted
+        ]
 
     def receive_slot(self, frame: Frame, header: SlotHeader, now_s: float) -> None:
-        """Any slot replaces the sender's request. One that had no grant yet passes on its whole age."""
-        previous, age_s = self.get_record(frame.sender), _ACCESS_AGES_S.get(header.access, 0.0)
-        if previous and previous.attempt_count:
-            age_s = max(
-                age_s, min(_INHERITED_AGE_SHARE * previous.measure_age_s(now_s), _INHERITED_AGE_MAX_S)
-            )
-        has_fragment = any(hop.packet.kind is PacketKind.FRAGMENT for hop in frame.hops)
-        age_s += _FRAGMENT_AGE_S * (has_fragment or header.request_bytes >= _FRAGMENTS_BYTES_MIN)
-        if previous and not previous.attempt_count:
-            age_s = max(age_s, previous.measure_age_s(now_s))
+        """Any slot replaces the sender's request. A full queue drops its least urgent one."""
+        previous = self.get_record(frame.sender)
         self.remove_record(frame.sender)
-        if header.request_bytes and not header.is_emergency and self.is_full:
+        if not header.request_bytes:
             return
-        if header.request_bytes:
-            stamp = create_stamp(now_s + STANDING_DELAY_S if header.is_standing else now_s - age_s)
-            ack = b"" if frame.hops or header.inquiry_age_s else frame.frame_id
-            self.put_record(GrantRequest(frame.sender, header.request_bytes, header.is_emergency, stamp, ack))
+        age_s = -max(header.slack_s - STANDING_LEAD_S, 0) * header.is_standing
+        if previous and not (previous.attempt_count or previous.is_overdue(now_s) or header.is_standing):
+            age_s = max(previous.measure_age_s(now_s), 0)
+        request = GrantRequest(
+            frame.sender,
+            REQUEST_SIZES_BYTES.index(header.request_bytes),
+            header.is_emergency,
+            queued_stamp=create_stamp(now_s - age_s),
+            deadline_stamp=create_stamp(now_s + header.slack_s),
+            ack_prefix=_NO_ACK if frame.hops or header.inquiry_age_s else frame.frame_id[0] >> 1,
+        )
+        if self.is_full:
+            last = max(
+                [request, *self], key=lambda item: (not item.is_emergency, item.measure_slack_s(now_s))
+            )
+            if last is request:
+                return
+            self.remove_record(last.address)
+        self.put_record(request)

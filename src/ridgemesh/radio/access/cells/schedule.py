@@ -13,7 +13,7 @@ from ridgemesh.radio.access.cells.polls import Poller
 from ridgemesh.radio.access.cells.station import Station
 from ridgemesh.radio.access.cells.timing import CELL_HEADER_BYTES
 from ridgemesh.radio.access.cells.visits import Visitor
-from ridgemesh.radio.access.cells.windows import WINDOW_MIN_S, CellServer, measure_packet_wait_s
+from ridgemesh.radio.access.cells.windows import WINDOW_MIN_S, CellServer
 from ridgemesh.radio.link.queue import QueueEntry
 from ridgemesh.radio.wire.cell_headers import (
     CellAnnouncement,
@@ -27,8 +27,6 @@ from ridgemesh.radio.wire.frame import Frame, get_frame_id
 
 _STARVED_S = 20.0  # After this long without a cell frame, or with a backlog, the children wait for a window.
 _FORCED_WINDOW_S = 3.6
-# The children are throttled if a packet for the cell waits this many periods, or a request this long.
-_BEHIND_PERIOD_COUNT, _BEHIND_WAIT_S = 0.75, 90.0
 _LINK_LIFETIME_S = 90.0  # After a longer interruption, a plan replaces all appointments.
 _EARLY_COPY_S = 1.5  # An early copy must not delay a visit.
 _AVAILABLE_MAX_S = 11.0  # Of one cell frame with its grants.
@@ -185,20 +183,16 @@ class RelaySchedule:
             self._idle_end_s = cell.window_end_s
             return data
         if now_s >= due_s:
-            self._start_exchange(child, cell_entries, now_s)
+            self._start_exchange(child, now_s)
         else:
             self._idle_end_s = min(due_s, departure_s)
         return None
 
-    def _start_exchange(self, address: int, cell_entries: list[QueueEntry], now_s: float) -> None:
-        station, child = self._station, self._children.get_record(address)
+    def _start_exchange(self, address: int, now_s: float) -> None:
+        child = self._children.get_record(address)
         assert child is not None
-        is_throttled = (
-            measure_packet_wait_s(cell_entries, now_s) > _BEHIND_PERIOD_COUNT * station.period_s
-            or station.load.wait_s > _BEHIND_WAIT_S
-        )
         interval_s = self._children.choose_interval_s(child, self._list_own_visits())
-        self._poller.start_exchange(child, interval_s, is_throttled, now_s)
+        self._poller.start_exchange(child, interval_s, now_s)
 
     def _send_unscheduled_frame(
         self, entries: list[QueueEntry], limit_s: float, now_s: float
@@ -227,7 +221,7 @@ class RelaySchedule:
             station.link.record_attempts(
                 [item.entry for item in selected],
                 get_frame_id(data),
-                lambda _: now_s + _GUEST_TIMEOUT_S,
+                lambda entry: now_s + _GUEST_TIMEOUT_S * (1 + entry.attempt_count),
                 now_s,
             )
         if data:
@@ -253,7 +247,9 @@ class RelaySchedule:
             if isinstance(header, PollHeader) and header.child == own_address:
                 visitor.receive_poll(frame, header, frame_bytes, now_s)
             elif isinstance(header, CellHeader):
-                self.visitor.receive_cell_frame(header, now_s)
+                visitor.receive_cell_frame(header, now_s)
+            elif isinstance(header, PollHeader):
+                visitor.receive_other_poll(now_s)
 
     def _receive_unsolicited_frame(self, frame: Frame, header: UnsolicitedHeader, now_s: float) -> None:
         station, children, sender = self._station, self._children, frame.sender

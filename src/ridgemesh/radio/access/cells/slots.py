@@ -4,11 +4,13 @@ import math
 from typing import NamedTuple
 
 from ridgemesh.core.radio_packet import NEARBY_ADDRESS, PacketKind
+from ridgemesh.radio.access.cells.deadlines import TIMELY_SLACK_MAX_S, Deadline, compute_deadline, get_grace_s
 from ridgemesh.radio.access.cells.demand import DemandEstimator
 from ridgemesh.radio.access.cells.modem import TunedModem
 from ridgemesh.radio.access.cells.packets import Candidate, create_candidate, fill_frame, measure_bytes
 from ridgemesh.radio.access.cells.selection import KnownCell
 from ridgemesh.radio.access.cells.timing import (
+    BACKOFF_SLOT_COUNT,
     GUARD_S,
     SLOT_HEADER_BYTES,
     OffsetFilter,
@@ -19,6 +21,7 @@ from ridgemesh.radio.link.feedback import INDICATION_COPY_COUNT, create_indicati
 from ridgemesh.radio.link.queue import EntryState
 from ridgemesh.radio.wire.cell_headers import (
     CELL_SEQUENCE_MODULUS,
+    REQUEST_BYTES,
     REQUEST_BYTES_MAX,
     SLOT_PAYLOAD_BYTES,
     SLOT_SEQUENCE_MODULUS,
@@ -33,14 +36,14 @@ from ridgemesh.radio.wire.cell_headers import (
 from ridgemesh.radio.wire.frame import Frame
 
 _BLOCK_COUNT = 12
-_BACKOFF_SLOT_COUNT = 3.0
-# Each level doubles the backoff. A retry precedes new attempts, until so many have failed that the relay may
-# be decoding nothing, and so know no level.
+# A retry precedes new attempts, until so many have failed that the relay may be decoding nothing.
 _LEVEL_PER_FAILURE = 0.4
 _FREE_FAILURE_COUNT = 5
 _OWN_LEVEL_MAX = 5.5
 _LATE_FAILURE_COUNT = 3
 _CONGESTED_LEVEL = 1.0
+_OVERDUE_LEVEL = 1.5
+_BACKLOG_WAIT_S = 24.0
 _GRANT_TIMEOUT_S = 50.0  # Plus a period, and twice the wait that the cell advertises.
 _ACK_TIMEOUT_S = 60.0  # The next cell frame nearly always settles a packet sooner.
 _LATENESS_MAX_S = 0.03  # A host that wakes later leaves its slot unused.
@@ -90,6 +93,7 @@ class SlotClient:
         relay: int,
         cell: KnownCell,
         failure_count: int,
+        demand: DemandEstimator,
     ) -> None:
         self._context, self._link, self._transceiver = parts.context, parts.link, parts.transceiver
         self._modem, self._timing = modem, timing
@@ -104,11 +108,11 @@ class SlotClient:
         self._may_contend = False  # In the current window.
         self.failure_count = failure_count  # Of the frames since the last acknowledged one.
         self._skip_count: int | None = None  # The slots that remain of a backoff.
-        self._requested_s = -math.inf  # When the relay acknowledged a request that it has yet to grant.
+        self._request: SlotHeader | None = None  # One that the relay has yet to grant.
+        self._requested_s = -math.inf  # When the relay acknowledged that.
         self._pace = Pace()
-        self._demand = DemandEstimator()
-        self._standing_bytes = 0  # Of the request at `_requested_s`, if that is a standing one.
-        self._has_requested_emergency = False
+        self.wait_max_s = 0.0  # A message that has waited longer is overdue.
+        self._demand = demand
         self._copy_count = 0  # Of an emergency's request, in the current window.
         self._miss_mask = 0  # Bit i is set if the cell frame `window.sequence - 1 - i` was missed.
         self._received_s = self._missed_since_s = self._inquiry_since_s = math.inf
@@ -124,7 +128,7 @@ class SlotClient:
 
     @property
     def awaits_grant(self) -> bool:
-        return self._requested_s > -math.inf
+        return self._request is not None
 
     @property
     def contention_due_s(self) -> float:
@@ -133,8 +137,12 @@ class SlotClient:
             return math.inf
         due_s = -math.inf if self._inquiry_since_s < math.inf else self._link.due_s
         due_s = min(due_s, self._transceiver.update_due_s)
-        due_s = max(due_s, self._requested_s + _GRANT_TIMEOUT_S + self._pace.period_s + 2 * self._pace.wait_s)
-        return due_s if self._has_requested_emergency else min(due_s, self._link.emergency_due_s)
+        if request := self._request:
+            # A backlog delays a grant until its deadline, and a standing request is not due at once.
+            timeout_s = _GRANT_TIMEOUT_S + self._pace.period_s + 2 * self._pace.wait_s
+            is_delayed = request.is_standing or self._pace.wait_s >= _BACKLOG_WAIT_S
+            due_s = max(due_s, self._requested_s + max(timeout_s, request.slack_s * is_delayed))
+        return due_s if request and request.is_emergency else min(due_s, self._link.emergency_due_s)
 
     def receive_cell_frame(self, frame: Frame, header: CellHeader, frame_bytes: int, now_s: float) -> None:
         """Call this after the frame's packets have been delivered."""
@@ -166,8 +174,8 @@ class SlotClient:
                 self._inquiry_since_s = min(self._inquiry_since_s, self._missed_since_s)
         if self._inquiry_since_s < math.inf and not self._link.list_entries(EntryState.ACCEPTED):
             self._inquiry_since_s = math.inf
-        if self._standing_bytes and self._exceeds_standing_request(now_s):
-            self._requested_s, self._standing_bytes = -math.inf, 0
+        if self._request and self._link.due_s <= now_s and self._has_outgrown_request(self._request, now_s):
+            self._request = None
         has_emergency = self._link.emergency_due_s <= now_s
         self._may_contend = self._grant_bytes is None and (has_emergency or not self._sent_frames)
         self._copy_count = 0
@@ -189,9 +197,7 @@ class SlotClient:
             if sent.frame_id in frame.acks or (sent.header.request_bytes and self._grant_bytes):
                 self.failure_count = 0
                 if sent.header.request_bytes:
-                    self._requested_s = now_s
-                    self._standing_bytes = sent.header.request_bytes * sent.header.is_standing
-                    self._has_requested_emergency = sent.header.is_emergency
+                    self._request, self._requested_s = sent.header, now_s
                 if sent.header.inquiry_age_s and sent.frame_id in frame.acks:
                     self._inquiry_since_s = math.inf
                 lost_ids.append(sent.frame_id)
@@ -217,25 +223,26 @@ class SlotClient:
         first_index = max(math.ceil((min(earliest_s, window.end_s) - window.start_s) / window.slot_s), 0)
         if (slot_count := window.slot_count - first_index) <= 0:
             return
+        backoff_count = self._compute_backoff_count(now_s)
         if self._link.emergency_due_s <= now_s:
             # The first attempt takes one of the next two slots, which other handhelds choose no more often.
             self._skip_count = self._context.random.randrange(min(2 + self.failure_count, slot_count))
-        elif self._skip_count is None or self._skip_count > self._compute_backoff_count():
-            self._skip_count = int(
-                self._context.random.random() * max(slot_count, self._compute_backoff_count())
-            )
+        elif self._skip_count is None or self._skip_count > backoff_count:
+            self._skip_count = int(self._context.random.random() * max(slot_count, backoff_count))
         if self._skip_count >= slot_count:
             self._skip_count -= slot_count
         else:
             self.slot_s = window.start_s + (first_index + self._skip_count) * window.slot_s
             self._skip_count = None
 
-    def _compute_backoff_count(self) -> float:
+    def _compute_backoff_count(self, now_s: float) -> float:
         """Return the slots over which attempts spread. A relay that decodes nothing has a low level."""
         own_level = min(self.failure_count - _FREE_FAILURE_COUNT, _OWN_LEVEL_MAX)
         level = self.window.congestion_level
+        if self.is_congested and (candidates := self._list_candidates(now_s)):
+            level += _OVERDUE_LEVEL * self._compute_deadline(candidates[0], now_s).is_overdue
         level -= _LEVEL_PER_FAILURE * min(self.failure_count, _LATE_FAILURE_COUNT)
-        return _BACKOFF_SLOT_COUNT * math.exp2(max(level, own_level, 0))
+        return BACKOFF_SLOT_COUNT * math.exp2(max(level, own_level, 0))
 
     def _list_candidates(self, now_s: float) -> list[Candidate]:
         """Every packet goes to the relay, which turns one for a teammate. Proofs precede messages."""
@@ -245,25 +252,55 @@ class SlotClient:
             if entry.destination != NEARBY_ADDRESS
         ]
         return sorted(
-            candidates, key=lambda item: (item.rank[0], item.entry.kind != PacketKind.PROOF, item.entry)
+            candidates,
+            key=lambda item: (
+                item.rank[0],
+                item.entry.kind != PacketKind.PROOF,
+                self._compute_deadline(item, now_s).is_overdue,
+                item.entry,
+            ),
         )
 
-    def _exceeds_standing_request(self, now_s: float) -> bool:
-        """Return whether a packet waits for which the grant would be too small or too late."""
-        return self._link.due_s <= now_s and any(
-            item.size_bytes > self._standing_bytes + _STANDING_EXCESS_BYTES
+    def _compute_deadline(self, candidate: Candidate, now_s: float) -> Deadline:
+        is_for_handheld = self._context.is_handheld(candidate.entry.destination)
+        return compute_deadline(candidate, is_for_handheld, self.wait_max_s, now_s)
+
+    def _has_outgrown_request(self, request: SlotHeader, now_s: float) -> bool:
+        """Return whether a packet waits for which the grant of `request` would be too small or too late."""
+        candidates = self._list_candidates(now_s)
+        if request.is_standing and any(
+            item.size_bytes > request.request_bytes + _STANDING_EXCESS_BYTES
             or item.entry.kind != PacketKind.MESSAGE
-            for item in self._list_candidates(now_s)
-        )
+            for item in candidates
+        ):
+            return True
+        overdue_s = self._requested_s + request.slack_s + get_grace_s(request.request_bytes)
+        is_overdue = now_s > overdue_s or request.slack_s > TIMELY_SLACK_MAX_S
+        return is_overdue and not all(self._compute_deadline(item, now_s).is_overdue for item in candidates)
 
-    def _compute_request_bytes(self, omitted: list[Candidate], is_granted: bool) -> int:
-        """Without `omitted`, a request is a standing one."""
+    def _add_request(
+        self, header: SlotHeader, omitted: list[Candidate], free_bytes: int, now_s: float
+    ) -> SlotHeader:
+        """Request a grant for `omitted`, or a standing one. In a backlog, overdue packets go separately."""
+        demand, wait_s = self._demand, self._pace.wait_s
+        if not omitted:
+            size_bytes = demand.compute_standing_bytes(wait_s, self.wait_max_s)
+            if not (size_bytes and header.is_granted and self._is_cell_busy and free_bytes >= REQUEST_BYTES):
+                return header
+            slack_s = demand.compute_standing_slack_s(self.wait_max_s)
+            return header._replace(request_bytes=size_bytes, is_standing=True, slack_s=round(slack_s))
+        deadlines = {item: self._compute_deadline(item, now_s) for item in omitted}
+        is_overdue, slack_s = min(deadlines.values())
         limit_bytes = min(REQUEST_BYTES_MAX, self._timing.frame_bytes_max - SLOT_HEADER_BYTES)
-        if omitted:
-            size_bytes = measure_bytes(fill_frame(omitted, limit_bytes)[0])
-            return min(size_bytes + self._demand.compute_padding_bytes(self._pace.wait_s), limit_bytes)
-        return (
-            self._demand.compute_standing_bytes(self._pace.wait_s) if is_granted and self._is_cell_busy else 0
+        if wait_s >= _BACKLOG_WAIT_S:
+            omitted = [item for item in omitted if deadlines[item].is_overdue == is_overdue]
+        fitting = fill_frame(omitted, limit_bytes - REQUEST_BYTES)[0]
+        size_bytes = measure_bytes(fitting) - (len(fitting) == 1) + REQUEST_BYTES
+        size_bytes += demand.compute_padding_bytes(min(wait_s, slack_s))
+        return header._replace(
+            request_bytes=min(size_bytes, limit_bytes),
+            is_emergency=any(item.entry.is_emergency for item in omitted),
+            slack_s=round(slack_s),
         )
 
     def send_frame(self, now_s: float) -> bytes | None:
@@ -282,7 +319,9 @@ class SlotClient:
             )
             if candidates[0].size_bytes <= min(free_bytes, _EMERGENCY_BYTES_MAX):
                 limit_bytes = max(limit_bytes, candidates[0].size_bytes)
-        selected, omitted = fill_frame(candidates, limit_bytes - bool(inquiry_age_s))
+        selected, omitted = fill_frame(candidates, limit_bytes)
+        if omitted or inquiry_age_s:
+            selected, omitted = fill_frame(candidates, limit_bytes - bool(inquiry_age_s) - REQUEST_BYTES)
         if now_s > start_s + _LATENESS_MAX_S:
             return None
         has_emergency = self._link.emergency_due_s <= now_s
@@ -295,27 +334,24 @@ class SlotClient:
             sum(item.entry.kind == PacketKind.MESSAGE and not item.entry.attempt_count for item in selected),
             now_s,
         )
-        request_bytes = self._compute_request_bytes(omitted, is_granted)
         header = SlotHeader(
             self.relay,
             self.window.sequence % SLOT_SEQUENCE_MODULUS,
             SlotAccess.GRANTED if is_granted else _classify_attempt(self.failure_count),
-            request_bytes=request_bytes,
-            is_emergency=any(item.entry.is_emergency for item in omitted),
             inquiry_age_s=inquiry_age_s,
-            is_standing=bool(request_bytes and not omitted),
         )
+        free_bytes = limit_bytes - measure_bytes(selected) + (len(selected) == 1) - bool(inquiry_age_s)
+        header = self._add_request(header, omitted, free_bytes, now_s)
         frame = Frame(self._context.own_address, [item.hop for item in selected], header=header)
         data, frame_id = self._transceiver.seal_frame(frame, now_s), create_slot_id(frame.sender, header)
         self._modem.send_frame(data, now_s)
         self._link.record_attempts(
             [item.entry for item in selected], frame_id, lambda _: now_s + _ACK_TIMEOUT_S, now_s
         )
-        if (selected or request_bytes or inquiry_age_s) and not self._copy_count:
+        if (selected or header.request_bytes or inquiry_age_s) and not self._copy_count:
             received_s = now_s + self._timing.get_airtime_s(len(data)) + self._timing.turnaround_s
             self._sent_frames.append(_SentFrame(frame_id, received_s, header))
-        self._requested_s, self._has_requested_emergency = -math.inf, False
-        self._standing_bytes = 0
+        self._request = None
         if header.is_emergency and not (is_granted or selected):
             self._schedule_copy(start_s)
         return data

@@ -93,13 +93,16 @@ class Station:
         now_s: float,
         acks: Sequence[bytes] = (),
         indications: bytes = b"",
+        level_min: float = 0.0,
     ) -> bytes:
         frame = Frame(
             self.context.own_address,
             [candidate.hop for candidate in candidates],
             acks,
             indications,
-            advertisement=self.router.create_advertisement(self.load.get_congestion_level(now_s), now_s),
+            advertisement=self.router.create_advertisement(
+                max(self.load.get_congestion_level(now_s), level_min), now_s
+            ),
             sequence=UNKNOWN_SEQUENCE if header else 0,
             beacon=beacon,
             header=header,

@@ -14,7 +14,7 @@ SLOT_HEADER_BYTES = 8
 
 TRANSMIT_JITTER_S = 0.02  # The longest delay from a write to an idle modem until its frame starts.
 GUARD_S = 0.035  # After each slot, for that delay and for the error of the handheld's clock.
-STANDING_DELAY_S = 22.0  # From a standing request until the relay may grant it.
+BACKOFF_SLOT_COUNT = 3.0  # Attempts spread over this many slots. Each congestion level doubles that.
 
 _PROCESSING_S = 0.02
 _RESERVED_BYTES = 4  # For two-byte relay addresses, a request, and padding.

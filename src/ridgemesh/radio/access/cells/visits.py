@@ -27,7 +27,7 @@ _STRONG_MARGIN_DB = 6.0
 _REJOIN_MISS_COUNT = 2  # A parent that then opens a window instead has probably lost the appointment.
 _QUOTA_GAIN, _QUOTA_BYTES_MIN = 1.1, 100  # Times the bytes that the last visit took.
 _QUOTA_VISIT_COUNT = 2
-_STAY_EXCHANGE_COUNT = 3
+_STAY_EXCHANGE_COUNT, _PROBE_EXCHANGE_COUNT = 3, 1.5
 _UPDATE_BYTES = 60  # The time of a request for an update, with its preamble.
 # While the parent is audible, a join allows for several lost requests, and then a period until the poll.
 _JOIN_TIMEOUT_S, _HEARD_JOIN_TIMEOUT_S = 30.0, 60.0
@@ -129,8 +129,18 @@ class Visitor:
             self._join_s = (
                 start_s + slot_s * min(index, header.slot_count) + gap_s * (index >= header.slot_count)
             )
-        elif self.is_visiting and start_s + header.slot_count * slot_s + _POLL_WAIT_MIN_S > self._end_s:
+        elif self._has_met or start_s + header.slot_count * slot_s + _POLL_WAIT_MIN_S > self._end_s:
             self._end_s = now_s
+
+    def receive_other_poll(self, now_s: float) -> None:
+        """A parent finishes one exchange before it starts another."""
+        if self._has_met:
+            self._end_s = now_s
+
+    @property
+    def _has_met(self) -> bool:
+        """Whether the current or last visit has had a poll."""
+        return self._polled_s > self._started_s
 
     def receive_poll(self, frame: Frame, header: PollHeader, frame_bytes: int, now_s: float) -> None:
         is_answered = (
@@ -230,7 +240,12 @@ class Visitor:
         self._sent_bytes += measure_bytes(selected)
         self._payload_s += timing.get_airtime_s(measure_bytes(selected)) - timing.get_airtime_s(0)
         self._has_backlog = bool(omitted)
-        self._end_s = self.due_s + compute_deadline_s(station.period_s, has_met=True)
+        # The next poll may be a long one that is lost, and a probe then follows it.
+        timeout_s = timing.get_airtime_s(len(data)) + timing.get_airtime_s(timing.frame_bytes_max)
+        self._end_s = min(
+            self.due_s + compute_deadline_s(station.period_s, has_met=True),
+            now_s + timeout_s + _PROBE_EXCHANGE_COUNT * timing.exchange_s,
+        )
         if not (poll.may_continue and (poll.has_backlog or backlog_bytes)):
             # For a confirmation, or after an emergency, it stays until the parent would have polled again.
             is_staying = emergency_bytes or (selected and poll.confirms)

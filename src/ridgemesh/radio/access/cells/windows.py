@@ -11,8 +11,8 @@ from ridgemesh.radio.access.cells.packets import Candidate, estimate_answer_byte
 from ridgemesh.radio.access.cells.requests import RequestQueue
 from ridgemesh.radio.access.cells.station import Station, measure_beacon_bytes
 from ridgemesh.radio.access.cells.timing import (
+    BACKOFF_SLOT_COUNT,
     CELL_HEADER_BYTES,
-    STANDING_DELAY_S,
 )
 from ridgemesh.radio.link.layer import needs_ack
 from ridgemesh.radio.link.queue import REPEATED_FLAG, EntryState, QueueEntry, compute_age_s
@@ -48,10 +48,11 @@ _HIGH_LEVEL = 2.5
 # A decoded slot needs this much of the window, with the collisions and empty slots around it.
 _ACCESS_WORK_S = 0.6
 _ACCESS_PACKET_WORK_S = 0.35
-_STARVED_S = 25.0  # One request of this age precedes the packets, or a long one might never fit.
+_STARVED_S = 25.0  # One request with this age or slack precedes the packets, or it might never fit.
 _HOLD_WAIT_S, _HOLD_S = 8.0, 10.0
 _STARVED_SHARE = 0.4  # Of the reserved time, which precedes even the packets.
 _WAIT_MAX_S = 100.0
+_MERGED_LEAD_S = 12.0
 _WEAK_HANDHELD_COUNT = 24
 _WEAK_MARGIN_DB = 6.0
 _STRONG_MARGIN_DB = 9.0
@@ -137,7 +138,7 @@ class CellServer:
         station, timing, feedback = self._station, self._station.timing, self._station.link.feedback
         beacon = station.transceiver.create_due_beacon(now_s)
         acks, indications = feedback.list_acks(now_s), feedback.list_indications()
-        ack_count = len(acks) + sum(any(request.ack) for request in self._requests)
+        ack_count = len(acks) + sum(request.needs_ack for request in self._requests)
         size_bytes = CELL_HEADER_BYTES + measure_beacon_bytes(beacon)
         size_bytes += measure_feedback_bytes(ack_count, len(indications))
         self._access_served_s = max(self._access_served_s, now_s - _ACCESS_DEBT_MAX_S)
@@ -161,7 +162,9 @@ class CellServer:
         header = self._create_header(
             budget, frequency, size_bytes, slot_count, is_long, is_full, limit_s, now_s
         )
-        data = station.seal_frame(header, selected, beacon, now_s, acks, indications)
+        # If the window lacks some of the slots that are due, the attempts must spread over all of them.
+        level_min = math.log2(max(slot_count / BACKOFF_SLOT_COUNT, 1)) * (header.slot_count < slot_count)
+        data = station.seal_frame(header, selected, beacon, now_s, acks, indications, level_min)
         station.modem.send_frame(data, now_s)
         station.transceiver.record_beacon(beacon, now_s)
         self._record_frame(header, selected, len(data), payload_bytes, now_s)
@@ -191,14 +194,18 @@ class CellServer:
         """Return the `candidates` that fit. They finish work, so they precede `reserved_s` and grants."""
         requests = [r for r in self._requests.list_requests(now_s) if r.is_emergency or not is_full]
         budget.add_requests(request for request in requests if request.is_emergency)
-        budget.add_requests(request for request in requests[:1] if request.measure_age_s(now_s) > _STARVED_S)
+        budget.add_requests(
+            request
+            for request in requests[:1]
+            if request.measure_age_s(now_s) > _STARVED_S or request.measure_slack_s(now_s) < _STARVED_S
+        )
         selected = [item for item in candidates[:1] if self._add_packet(item, budget)]
         budget.available_s -= _STARVED_SHARE * reserved_s
         selected += (item for item in candidates[1:] if self._add_packet(item, budget))
         budget.add_requests(  # A longer slot costs less than a further one.
             request
             for request in requests
-            if request.address in budget.grants and request.measure_age_s(now_s) > -STANDING_DELAY_S / 2
+            if request.address in budget.grants and request.measure_age_s(now_s) > -_MERGED_LEAD_S
         )
         budget.available_s -= (1 - _STARVED_SHARE) * reserved_s
         budget.add_requests(request for request in requests if request.measure_age_s(now_s) >= 0)
