@@ -236,6 +236,19 @@ def test_proof_whose_copy_is_evicted_passes_a_wrong_location(evict, is_named_gat
     assert [gateway for gateway, other in pop_transmissions(rig) if other == payload] == [server]
 
 
+def test_evicted_proofs_pass_wrong_locations_in_a_region_that_paces_its_searches():
+    rig = Rig(gateway_count=24)
+    (origin, named, server), (sender, *recipients) = rig.gateways[:3], rig.handhelds[:4]
+    for recipient in recipients:
+        send_upward(server, recipient)
+    for recipient in recipients:
+        origin.boundary._router.set_serving_gateway(recipient, named.short_address)
+        payload = send_upward(origin, sender, recipient, PacketKind.PROOF, duration_s=0)
+        evict_copies(origin, sender)
+        rig.advance_time(3)
+        assert [gateway for gateway, other in pop_transmissions(rig) if other == payload] == [server]
+
+
 def test_deferred_proof_stays_with_its_gateway_during_a_burst_of_upward_messages():
     rig = Rig()
     (origin, server, _), (sender, recipient) = rig.gateways, rig.handhelds[:2]

@@ -123,7 +123,7 @@ class Dispatcher:
                 and not self._deliver_locally(packet, now_s)
             ):
                 pending.attempt_count = _FORWARDED_SEARCH_INDEX
-                pending.flags |= DeliveryFlag.SEARCH
+                pending.flags |= DeliveryFlag.SEARCH | DeliveryFlag.EVICTED
                 self._send_attempt(pending, now_s)
 
     def record_serving_gateway(self, handheld: int, gateway: int) -> None:

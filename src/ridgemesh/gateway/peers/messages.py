@@ -31,6 +31,7 @@ class DeliveryFlag(IntFlag):
     ALTERNATIVE = 2  # One of several coordinators' replies to a message for command. They share one id.
     SEARCH = 4  # Every gateway gets it, so one that cannot deliver it sends no result.
     NO_FORWARDING = 8
+    EVICTED = 32  # The origin has no copy left, so a gateway that does not know the handheld searches.
 
 
 class Result(IntEnum):

@@ -164,7 +164,12 @@ class DeliveryRouter:
             content = delivery._replace(hop_count=delivery.hop_count + 1).encode()
             if self._channel.send_message(entry.peer, MessageType.DELIVERY, content, now_s):
                 return Verdict.ADMITTED
-        if not delivery.flags & DeliveryFlag.SEARCH:
+        if delivery.flags & (DeliveryFlag.EVICTED | DeliveryFlag.SEARCH) == DeliveryFlag.EVICTED:
+            search = delivery._replace(flags=delivery.flags | DeliveryFlag.SEARCH)
+            self._channel.send_to_members(
+                self._channel.list_peers(), MessageType.DELIVERY, search.encode(), now_s
+            )
+        elif not delivery.flags & DeliveryFlag.SEARCH:
             self.send_result(delivery, Result.UNKNOWN if is_online else Result.BUSY, now_s)
         # Until the whitelist is restored, the origin's copy waits for the verdict.
         return Verdict.UNLISTED if is_online else Verdict.CHALLENGED
