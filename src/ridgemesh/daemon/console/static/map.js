@@ -303,6 +303,7 @@ class MapView {
     this.#markerLayer = new MarkerLayer(map);
     this.#shapeLayer = new ShapeLayer(map);
     this.#trackLayer = new TrackLayer(map, this.#state);
+    this.#trackLayer.startFetch();
     this.#container.after(this.#trackLayer.control);
     map.on("click", ({ latlng, containerPoint }) => {
       if (this.#form) this.#form.setLocation({ lat: latlng.lat, lon: latlng.wrap().lng });

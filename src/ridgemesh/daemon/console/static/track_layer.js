@@ -94,8 +94,14 @@ export class TrackLayer {
     });
   }
 
-  /** Start to fetch the changes, so that a day of tracks delays nothing else. It throws the last fetch's error. */
+  /** Start to fetch the changes, and throw the last fetch's error. */
   refreshTracks() {
+    this.startFetch();
+    if (this.#error) throw this.#error;
+  }
+
+  /** It runs in the background, so that a day of tracks delays nothing else. */
+  startFetch() {
     if (this.#startS !== getTrackStartS(this.#state)) this.#restartDrawing();
     this.#request ??= this.#fetchChanges()
       .then(
@@ -103,7 +109,6 @@ export class TrackLayer {
         (error) => (this.#error = error),
       )
       .finally(() => (this.#request = null));
-    if (this.#error) throw this.#error;
   }
 
   /** Return whether the track of `address` has changed since the last such call. */
@@ -120,8 +125,15 @@ export class TrackLayer {
       if (!this.#map || cursor !== requestedCursor) return;
       ({ cursor, has_more: hasMore } = page);
       for (const record of page.tracks) this.#changedAddresses.add(record.address);
-      this.#drawLater(page.tracks.map(saveChunk));
-      this.#canvas.ariaBusy = String(hasMore);
+      // The node prepares the next page meanwhile.
+      const isBusy = hasMore;
+      setTimeout(() => {
+        const newChunks = page.tracks.map(saveChunk);
+        if (!this.#map) return;
+        this.#canvas.dataset.pendingCount = this.#queue.length + newChunks.length;
+        this.#drawLater(newChunks);
+        this.#canvas.ariaBusy = String(isBusy);
+      });
     }
   }
 
