@@ -5,28 +5,34 @@ Usage: PYTHONPATH=tests python benchmarks/tracks.py [--frequencies 8] [--interva
 A position's age is that of the newest fix at the first coordinator, sampled every 10 s for every handheld.
 With --check, the walks then end, and every coordinator must get every fix within 5 m.
 With --photos, that many handhelds fetch a photo of 3,000 bytes at the start of the measured period.
+With --segments, that many teams of six are assigned a segment of 30 vertices, one every 30 s.
 """
 
 import math
 import time
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
+from contextlib import nullcontext
 from functools import partial
 from random import Random
-from statistics import quantiles
+from statistics import median, quantiles
+from unittest.mock import patch
 
 import click
+from support.search import assign_shape, create_segment, create_team_member
 from support.tracks import Walker
 
 from ridgemesh.crypto.roster import Role
-from ridgemesh.incident.search import photos
-from ridgemesh.messaging.model import COMMAND_RECIPIENT, InboxMessage, Location
+from ridgemesh.incident.search import photos, shapes
+from ridgemesh.messaging.model import COMMAND_RECIPIENT, InboxMessage, Location, PayloadType
 from ridgemesh.messaging.store.messages import MessageStore
+from ridgemesh.messaging.store.payloads import list_received_payloads
 from ridgemesh.messaging.store.tracks import list_received_points
 from ridgemesh.messaging.track_report import TrackReport
 from ridgemesh.node.config import NodeConfig
 from ridgemesh.testbed.scenario.generator import GeneratorOptions, apply_conditions, generate_scenario
 from ridgemesh.testbed.scenario.model import parse_scenario
+from ridgemesh.testbed.sim.scheduler import SIMULATED_UTC_ORIGIN_S
 from ridgemesh.testbed.sim.simulator import Simulator
 
 TEXT_SHARE = 1 - 0.58 / 1.12  # Of the generator's load.
@@ -34,6 +40,7 @@ FRESH_AGE_S = 300
 SAMPLE_INTERVAL_S = 10
 START_SPREAD_S = 900
 CHECK_DRAIN_S = 3600
+CREATE_MEMBER_PATH = "ridgemesh.testbed.scenario.district.create_member"
 
 
 def create_walk(random, lat, lon):
@@ -63,14 +70,34 @@ def request_photos(coordinators, hosts, photo_id, photo):
         host.schedule_timer()
 
 
-def simulate_district(seed, interval_s, text_load, photo_count, should_check, **settings):
+def assign_segment(host, shape):
+    shapes.add_shapes(host.node.messenger.context, [shape], False)
+    assign_shape(host.node.messenger, shape.name, shape.name, host.now_s)
+    host.schedule_timer()
+
+
+def describe_segments(simulator, starts_s):
+    """`starts_s` has the scenario time of each team's assignment."""
+    names, durations_s = simulator.scenario.get_names(Role.HANDHELD), []
+    for team, start_s in starts_s.items():
+        stores = (MessageStore(simulator.hosts[name].database) for name in names[6 * team : 6 * team + 6])
+        inboxes = (list_received_payloads(store, PayloadType.RECORDS) for store in stores)
+        end_s = max(inbox[0].received_at_s if inbox else math.inf for inbox in inboxes)
+        durations_s.append(end_s - SIMULATED_UTC_ORIGIN_S - start_s)
+    on_time_count = sum(duration_s <= 120 for duration_s in durations_s)
+    times = f"median {median(durations_s):.0f} s, maximum {max(durations_s):.0f} s"
+    return f"{on_time_count} of {len(durations_s)} segments within 120 s, {times}"
+
+
+def simulate_district(seed, interval_s, text_load, photo_count, segment_count, should_check, **settings):
     options = GeneratorOptions(
         seed=seed, load=round(text_load / TEXT_SHARE), field=True, command=True, drain=150, **settings
     )
     document = generate_scenario(options)
     document["events"] = [event for event in document["events"] if "location" not in event]
     document["backbone"] = document["backbone"] | {"announces_per_s": 1}
-    simulator, random = Simulator(parse_scenario(apply_conditions(document, options))), Random(seed)
+    with patch(CREATE_MEMBER_PATH, create_team_member) if segment_count else nullcontext():
+        simulator, random = Simulator(parse_scenario(apply_conditions(document, options))), Random(seed)
     scheduler, walkers = simulator.scheduler, []
     coordinators = [simulator.hosts[name] for name in simulator.scenario.get_names(Role.COORDINATOR)]
     for node in document["nodes"]:
@@ -86,6 +113,10 @@ def simulate_district(seed, interval_s, text_load, photo_count, should_check, **
     requesters = [simulator.hosts[name] for name in random.sample(names, photo_count)]
     if requesters:
         scheduler.call_at(options.warmup, request_photos, coordinators, requesters, photo_id, photo)
+    teams = random.sample(range(len(names) // 6), segment_count)
+    starts_s = {team: options.warmup + 30 * index for index, team in enumerate(teams)}
+    for team, start_s in starts_s.items():
+        scheduler.call_at(start_s, assign_segment, coordinators[0], create_segment(f"Team {team}", random))
 
     def record_event(name, event, check_event=simulator.runner.recorder.record_message_event):
         check_event(name, event)
@@ -123,6 +154,8 @@ def simulate_district(seed, interval_s, text_load, photo_count, should_check, **
         ]
         line += f"; {sum(p.data == photo for p in progress)} of {photo_count} photos complete"
         line += f", {sum(len(p.parts) for p in progress)} parts"
+    if starts_s:
+        line += f"; {describe_segments(simulator, starts_s)}"
     if should_check:
         for walker in walkers:
             walker.has_fix = False
@@ -149,6 +182,7 @@ def simulate_district(seed, interval_s, text_load, photo_count, should_check, **
 @click.option("--interval", "interval_s", type=float, default=NodeConfig(Role.HANDHELD).report_interval_s)
 @click.option("--texts", "text_load", default=1500, help="Per hour.")
 @click.option("--photos", "photo_count", default=0)
+@click.option("--segments", "segment_count", default=0)
 @click.option("--check", "should_check", is_flag=True)
 @click.option("--jobs", "job_count", default=2)
 @click.option("--frequencies", default=1)

@@ -24,18 +24,20 @@ def command() -> None:
 
 
 @command.command("set")
-@click.argument("text")
+@click.argument("words", nargs=-1, required=True, metavar="TEXT")
 @node_option
 @photo_option
 @click.option("--no-photo", "is_photo_removed", is_flag=True, help="Remove the present photo.")
 @json_option
 def save_briefing(
-    text: str, directory: Path, photo_path: Path | None, is_photo_removed: bool, as_json: bool
+    words: tuple[str, ...], directory: Path, photo_path: Path | None, is_photo_removed: bool, as_json: bool
 ) -> None:
     """Broadcast and pin TEXT. An empty one withdraws the briefing."""
     client = SearchClient(directory)
     upload_id = photo_path and client.upload_file(photo_path)
-    result = client.post_resource("/briefing", text=text, upload_id=upload_id, has_photo=not is_photo_removed)
+    result = client.post_resource(
+        "/briefing", text=" ".join(words), upload_id=upload_id, has_photo=not is_photo_removed
+    )
     print_record(result, _format_briefing, as_json)
 
 

@@ -34,7 +34,7 @@ function listWarnings({ custody, membership, messages, radio, uplink, daemon, in
       tone: "warning",
     },
     logState === "alone" && {
-      text: "No other coordinator answers. You have what the gateways have stored.",
+      text: "No other coordinator answers. You have their messages only as far as the gateways have stored them.",
       occurrence: getOutageOccurrence(daemon),
     },
     messages.database_recoveries && {
