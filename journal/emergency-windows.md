@@ -16,7 +16,7 @@ An emergency that is due up to 7 s earlier waits for 1.6 s into that window, whe
 | Two trees at three times 4,000/h, seed 1101 | 30 | 5; 3 | 2; 0 | 26.1%; 23.1% | 1,340; 1,260 |
 | The same, seed 1102 | 36 | 4; 1 | 1; 1 | 46.5%; 45.2% | 2,010; 2,120 |
 
-**Decision.** `RESERVES_EMERGENCY_WINDOWS` is off. A difference of two SOS shows nothing, and the cost falls on every district that has a full relay now and then.
+**Decision.** The windows were never turned on, and are deleted; f69ef688 has them, behind `RESERVES_EMERGENCY_WINDOWS`. No larger sample was run. A difference of two SOS shows nothing, and the cost falls on every district that has a full relay now and then.
 
 **Not tried.** A dense district has turns in place of these windows, and its handhelds' turn has no part for emergencies.
 An SOS that has had 20 attempts also pauses for about 40 s, until the outbox repeats it.

@@ -348,3 +348,15 @@ def test_path_owner_knows_of_a_contact_through_another_gateway():
             owner.boundary.whitelist.get_local(rig.identities[handheld].address).has_outsider_contact
             == is_expected
         )
+
+
+def test_path_at_a_peer_stays_confirmed_during_its_periodic_probe():
+    rig = Rig()
+    (first, second), handheld = rig.gateways[:2], rig.handhelds[0]
+    for gateway in first, second:
+        gateway.attach_handheld(handheld, sends_announce=gateway is first)
+        rig.advance_time(30)
+    for _ in range(400):
+        rig.advance_time(0.1)
+        status = second.boundary.get_status()["handhelds"]
+        assert (status["paths_at_peers"], status["unconfirmed_paths"]) == (1, 0)

@@ -4,9 +4,6 @@ import pytest
 from support.radio_mesh import create_settled_mesh
 
 from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
-from ridgemesh.radio.access import contention
-from ridgemesh.radio.access.congestion import CongestionControl
-from ridgemesh.radio.access.emergencies import compute_window_delay_range_s
 
 
 def send_emergency(mesh, name):
@@ -57,33 +54,3 @@ def test_repeated_emergency_does_not_starve_routine_messages(mesh):
         mesh.advance_time(4)
         send_emergency(mesh, "h2")
     assert b"routine" in mesh["g0"].list_payloads()
-
-
-def test_window_separates_routine_frames_from_an_emergency():
-    def list_starts_s(is_emergency):
-        """Return the earliest and the latest start of the frames that are due in one period."""
-        due_times_s = [index / 10 for index in range(-69, 171)]
-        return [
-            (
-                due_s,
-                *(due_s + delay_s for delay_s in compute_window_delay_range_s(due_s, is_emergency) or (0, 0)),
-            )
-            for due_s in due_times_s
-        ]
-
-    frame_s, emergency_s = 1.5, 0.7
-    starts_s = [start_s for due_s, *starts_s in list_starts_s(True) if -5 < due_s < 1 for start_s in starts_s]
-    for _, earliest_s, latest_s in list_starts_s(False):
-        assert latest_s + frame_s <= min(starts_s) or earliest_s >= max(starts_s) + emergency_s
-
-
-@pytest.mark.parametrize("is_overloaded", [False, True])
-def test_routine_frames_leave_the_windows_free_only_in_an_overload(monkeypatch, is_overloaded):
-    monkeypatch.setattr(contention, "RESERVES_EMERGENCY_WINDOWS", True)
-    monkeypatch.setattr(CongestionControl, "has_overloaded_relay", lambda self, now_s: is_overloaded)
-    mesh = create_settled_mesh("g0-h1", loss=0)
-    sender = mesh["h1"]
-    mesh.advance_time((0.1 - sender.radio.clock.get_mesh_time_s(sender.get_time_s())) % 24)
-    assert mesh.transfer_payload("h1", "g0", timeout_s=2) != is_overloaded
-    mesh.advance_time(10)
-    assert len(mesh["g0"].list_payloads()) == 1

@@ -7,7 +7,6 @@ from ridgemesh.core.radio_packet import PacketKind
 from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.access.admission import AdmissionController, AdmissionGate
 from ridgemesh.radio.access.congestion import CongestionControl
-from ridgemesh.radio.access.emergencies import compute_window_delay_range_s
 from ridgemesh.radio.access.interface import RadioParts
 from ridgemesh.radio.access.modem import Modem
 from ridgemesh.radio.duty_cycle import DutyCycleLimiter
@@ -15,11 +14,6 @@ from ridgemesh.radio.link.builder import has_starved_reply
 from ridgemesh.radio.routing.relay import RelayRouter
 from ridgemesh.radio.wire.frame import Frame, Hop
 from ridgemesh.radio.wire.routing_items import FULL_LEVEL
-
-# In an overload, this raised the SOS that were shown within 120 s from 98 to 100 of 101. It is off because
-# that sample is too small, and it may cost a point of routine messages on time. Turn it on once several
-# hundred SOS and the capacity at 4,000 messages an hour confirm it (journal/emergency-windows.md).
-RESERVES_EMERGENCY_WINDOWS = False
 
 # Nodes that wait for the same frame to end collide if they start in one slot.
 _PERSISTENCE = 0.5
@@ -178,8 +172,6 @@ class ContentionAccess:
         is_exempt = now_s >= self._link.emergency_due_s and not self._is_handheld
         if is_dense and not is_exempt and not self._take_turn(now_s):
             return None
-        if not is_dense and not is_exempt and self._await_emergency_window(now_s):
-            return None
         if not (limit_bytes := self._modem.request_frame_bytes(now_s)):
             return None
         self._has_sent_packets = has_emergency = False
@@ -248,17 +240,6 @@ class ContentionAccess:
         self._resumed_silence_end_s = self._silence_end_s
         self._gap_end_s = now_s + context.draw_delay_s(0, min(window_s / context.time_scale, window_max_s))
         return True
-
-    def _await_emergency_window(self, now_s: float) -> bool:
-        """Return whether the due frame waits, for the start of an emergency window or for its end."""
-        context, congestion = self._context, self._congestion
-        if not (RESERVES_EMERGENCY_WINDOWS and congestion.has_overloaded_relay(now_s)):
-            return False
-        mesh_time_s = context.clock.get_mesh_time_s(now_s) / context.time_scale
-        is_expedited = congestion.is_expedited(now_s >= self._link.emergency_due_s, now_s)
-        if delay_range_s := compute_window_delay_range_s(mesh_time_s, is_expedited):
-            self._silence_end_s = now_s + context.draw_delay_s(*delay_range_s)
-        return delay_range_s is not None
 
     def _take_turn(self, now_s: float) -> bool:
         """Return whether this node's turn has come. Otherwise keep silent until a random time of the next."""

@@ -9,23 +9,6 @@ _BURST_MEMORY_S = 30.0
 _BURST_COUNT_MIN = 11.0
 _BURST_GAIN = 4.0
 _MANY_COUNT_MIN = 3.5
-# In an overload, a weak handheld's frame nearly always overlaps a stronger one. So no routine frame starts
-# early in each period of the mesh time, and an emergency starts once the earlier frames have ended.
-_WINDOW_PERIOD_S = 24.0
-_WINDOW_START_S = 1.6
-_WINDOW_END_S = 2.6
-_WINDOW_SPREAD_S = 0.15
-_WINDOW_WAIT_MAX_S = 7.0  # Longer than the interval of an emergency's attempts.
-_RESUME_SPREAD_S = 4.0
-
-
-def compute_window_delay_range_s(mesh_time_s: float, is_emergency: bool) -> tuple[float, float] | None:
-    """Return the range of the delay for a frame that is due at `mesh_time_s`, or None if it may start."""
-    if is_emergency:
-        delay_s = (_WINDOW_START_S - mesh_time_s) % _WINDOW_PERIOD_S
-        return (delay_s, delay_s + _WINDOW_SPREAD_S) if 0.01 < delay_s < _WINDOW_WAIT_MAX_S else None
-    delay_s = _WINDOW_END_S - mesh_time_s % _WINDOW_PERIOD_S
-    return (delay_s, delay_s + _RESUME_SPREAD_S) if delay_s > 0.01 else None
 
 
 class EmergencyMonitor:
