@@ -59,7 +59,7 @@ async def _serve_fixes(
 
 
 def _plan_search(client: SearchClient) -> None:
-    client.open_incident("Demonstration")
+    client.open_incident("Demonstration", time.time() - 2 * _HEAD_START_S)
     for call_sign, name in _PEOPLE.items():
         client.post_resource("/people", members=[call_sign], name=name, status="deployed")
     client.save_team({"name": "Hasty", "members": list(_PEOPLE), "assignment": "Sweep the east gully"})
