@@ -27,10 +27,10 @@ CLOCK_TICKS_PER_S = 20
 UINT32_RANGE = 1 << 32
 
 _FORMAT_PREFIX = 0xD  # The high 4 bits of the first byte. The others are the protocol version.
-_FORMAT = bytes([_FORMAT_PREFIX << 4 | PROTOCOL_VERSION])
+MEMBER_FORMAT = bytes([_FORMAT_PREFIX << 4 | PROTOCOL_VERSION])
 _TAG_BYTES = 12
 _STAMP = struct.Struct(f">HIII{NONCE_BYTES}sBB")
-_STAMP_OFFSET = len(_FORMAT) + _TAG_BYTES
+_STAMP_OFFSET = len(MEMBER_FORMAT) + _TAG_BYTES
 _CIPHERTEXT_OFFSET = _STAMP_OFFSET + _STAMP.size
 
 
@@ -66,18 +66,18 @@ class DistrictCodec:
     def encode_body(self, destination: bytes, stamp: Stamp, ciphertext: bytes) -> bytes:
         header = _STAMP.pack(*stamp)
         tag = _compute_tag(self._keys[0], destination + header + ciphertext)
-        return _FORMAT + tag + _apply_mask(self._keys[0], tag, header) + ciphertext
+        return MEMBER_FORMAT + tag + _apply_mask(self._keys[0], tag, header) + ciphertext
 
     def decode_body(self, destination: bytes, body: bytes) -> tuple[Stamp, bytes] | None:
         """Return the stamp and the ciphertext, or None unless `body` has a valid tag for `destination`."""
-        return self._verify_body(destination, body) if body.startswith(_FORMAT) else None
+        return self._verify_body(destination, body) if body.startswith(MEMBER_FORMAT) else None
 
     def is_other_version(self, destination: bytes, body: bytes) -> bool:
         """Return whether `body` is from this district's release of another protocol version.
 
         Every version must therefore keep the outer layer, whose tag does not cover the first byte.
         """
-        is_candidate = body and body[0] >> 4 == _FORMAT_PREFIX and not body.startswith(_FORMAT)
+        is_candidate = body and body[0] >> 4 == _FORMAT_PREFIX and not body.startswith(MEMBER_FORMAT)
         return bool(is_candidate and self._verify_body(destination, body))
 
     def _verify_body(self, destination: bytes, body: bytes) -> tuple[Stamp, bytes] | None:
@@ -89,7 +89,7 @@ class DistrictCodec:
 
 @cache_in_simulation(4096)
 def _decode_body(key: bytes, destination: bytes, body: bytes) -> tuple[Stamp, bytes] | None:
-    tag, ciphertext = body[len(_FORMAT) : _STAMP_OFFSET], body[_CIPHERTEXT_OFFSET:]
+    tag, ciphertext = body[len(MEMBER_FORMAT) : _STAMP_OFFSET], body[_CIPHERTEXT_OFFSET:]
     header = _apply_mask(key, tag, body[_STAMP_OFFSET:_CIPHERTEXT_OFFSET])
     if not hmac.compare_digest(tag, _compute_tag(key, destination + header + ciphertext)):
         return None
@@ -103,14 +103,18 @@ def derive_pairwise_key(identity: Identity, peer_public_key: bytes) -> bytes:
 
 
 def encrypt_message(pairwise_key: bytes, destination: bytes, stamp: Stamp, plaintext: bytes) -> bytes:
-    return _create_cipher(pairwise_key).encrypt(plaintext, [_FORMAT + destination + _STAMP.pack(*stamp)])
+    return _create_cipher(pairwise_key).encrypt(
+        plaintext, [MEMBER_FORMAT + destination + _STAMP.pack(*stamp)]
+    )
 
 
 @cache_in_simulation(4096)
 def decrypt_message(pairwise_key: bytes, destination: bytes, stamp: Stamp, ciphertext: bytes) -> bytes:
     """Return the plaintext, which is empty only if `ciphertext` is not authentic."""
     try:
-        return _create_cipher(pairwise_key).decrypt(ciphertext, [_FORMAT + destination + _STAMP.pack(*stamp)])
+        return _create_cipher(pairwise_key).decrypt(
+            ciphertext, [MEMBER_FORMAT + destination + _STAMP.pack(*stamp)]
+        )
     except (InvalidTag, ValueError):
         return b""
 

@@ -14,7 +14,7 @@ from ridgemesh.backbone.framing import FLAG
 from ridgemesh.backbone.hub.federation import PeerState
 from ridgemesh.backbone.hub.transport import Hub
 from ridgemesh.core.sizes import ADDRESS_BYTES
-from ridgemesh.daemon.connection import BoundedConnection, enable_keepalive, open_listener
+from ridgemesh.daemon.connection import BoundedConnection, enable_keepalive, get_socket, open_listener
 from ridgemesh.daemon.driver import Driver
 from ridgemesh.daemon.reconnect import CONNECT_TIMEOUT_S, Reconnector
 from ridgemesh.daemon.tasks import wait_for_first
@@ -27,6 +27,8 @@ PEER_WRITE_BUFFER_BYTES_MAX = 4_194_304  # The paths of 16,000 announces. Losing
 ANNOUNCE_QUEUE_BYTES_MAX = 262_144
 
 _ANNOUNCE_CHUNK_BYTES = 16_384  # Also the limit on unsent bytes in the kernel.
+# An overload then reaches the senders, which drop by priority. Autotuning has queued 15 s of a region.
+_CLIENT_RECEIVE_BUFFER_BYTES = 32_768
 _PEER_POLL_INTERVAL_S = 0.2
 _PEER_ERRORS = {
     PeerState.CONNECTING: "it does not answer as a ridgemesh hub with federation",
@@ -176,6 +178,8 @@ class _ClientConnection(BoundedConnection):
             transport.abort()
             return
         enable_keepalive(transport)
+        if not self._add_outgoing:
+            self._set_receive_buffer(_CLIENT_RECEIVE_BUFFER_BYTES)
         transport.set_write_buffer_limits(0)  # `resume_writing` then reports an empty buffer.
         if hasattr(socket, "TCP_NOTSENT_LOWAT"):
             transport.get_extra_info("socket").setsockopt(
@@ -186,8 +190,14 @@ class _ClientConnection(BoundedConnection):
 
     def receive_bytes(self, data: bytes) -> None:
         self._server.driver.call_handler(self._server.hub.receive_bytes, self._id, data)
-        if self._server.hub.federation.has_connection(self._id):
+        is_peer = self._server.hub.federation.has_connection(self._id)
+        if is_peer and self._write_buffer_bytes_max != PEER_WRITE_BUFFER_BYTES_MAX:
             self._write_buffer_bytes_max = PEER_WRITE_BUFFER_BYTES_MAX
+            self._set_receive_buffer(PEER_WRITE_BUFFER_BYTES_MAX)
+
+    def _set_receive_buffer(self, size_bytes: int) -> None:
+        if self.transport and not self.transport.is_closing():
+            get_socket(self.transport).setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, size_bytes)
 
     def connection_lost(self, exc: Exception | None) -> None:
         if self._server.connections.pop(self._id, None):

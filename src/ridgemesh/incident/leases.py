@@ -18,6 +18,7 @@ _OUTBOX_LEASE_ID_BYTES = 2
 # Only the online peers with the lowest addresses, which would win the lease, get every claim. Any other gets
 # a claim of an author's messages that lasts this many times as long, so the traffic is nearly linear.
 _SUCCESSOR_COUNT, _LONG_CLAIM_FACTOR = 4, 10
+_LONG_CLAIM_GAP_S, _LONG_CLAIM_BURST_S = 0.2, 60.0  # For all leases of a node together.
 
 
 class LeaseClaim(Struct, array_like=True, omit_defaults=True, tag=4):
@@ -76,6 +77,10 @@ class Leases:
         self._get_utc_s = get_utc_s
         self._own_short_address = own_short_address
         self._list_peers, self._send_message = list_peers, send_message
+        self._long_claim_allowed_s = -math.inf
+        self._vacant_since_s: dict[
+            bytes, float
+        ] = {}  # By lease: its last claim, or the first call without one.
         self._long_claim_times_s: dict[bytes, dict[int, float]] = {}  # By lease and recipient.
         self._own_claim_times_s: dict[bytes, float] = {}
         self._lease_starts_s: dict[bytes, float] = {}
@@ -104,6 +109,8 @@ class Leases:
         timing = _get_timing(lease_id)
         if not self._is_claimant(lease_id, now_s):
             is_author = lease_id == get_outbox_lease_id(self._own_short_address)
+            if timing is _OUTBOX_TIMING and not is_author and not self._is_own_turn(lease_id, now_s):
+                return False
             self._lease_starts_s[lease_id] = now_s + (0 if is_author else timing.contention_s)
         times_s = clocks_s or {}
         utc_s = [self._get_utc_s(), *times_s.values()][-1]
@@ -122,6 +129,13 @@ class Leases:
             self._send_claim(lease_id, is_changed, now_s)
         return now_s >= self._lease_starts_s[lease_id]
 
+    def _is_own_turn(self, lease_id: bytes, now_s: float) -> bool:
+        """A busy hub loses claims. If all peers then claimed every lease, it would never recover."""
+        peers = self._list_peers(now_s)
+        index = sum(p < self._own_short_address and get_outbox_lease_id(p) != lease_id for p in peers)
+        delay_s = _OUTBOX_TIMING.duration_s * (1 + index // _SUCCESSOR_COUNT)
+        return index < _SUCCESSOR_COUNT or now_s >= self._vacant_since_s.setdefault(lease_id, now_s) + delay_s
+
     def _send_claim(self, lease_id: bytes, is_changed: bool, now_s: float) -> None:
         peers, timing = self._list_peers(now_s), _get_timing(lease_id)
         successor_count = _SUCCESSOR_COUNT if timing is _OUTBOX_TIMING else len(peers)
@@ -131,8 +145,11 @@ class Leases:
         sent_times_s = {} if is_changed else self._long_claim_times_s[lease_id]
         others = peers[successor_count:]
         due_peers = [peer for peer in others if now_s >= sent_times_s.get(peer, -math.inf) + long_interval_s]
+        start_s = max(self._long_claim_allowed_s, now_s - _LONG_CLAIM_BURST_S)
+        del due_peers[max(int((now_s - start_s) / _LONG_CLAIM_GAP_S), 0) :]
+        self._long_claim_allowed_s = start_s + _LONG_CLAIM_GAP_S * len(due_peers)
         sent_times_s |= dict.fromkeys(due_peers, now_s)
-        self._long_claim_times_s[lease_id] = {peer: sent_times_s[peer] for peer in others}
+        self._long_claim_times_s[lease_id] = {p: sent_times_s[p] for p in others if p in sent_times_s}
         for message in self._create_claim(lease_id, now_s, is_long=True):
             self._send_message(due_peers, message, now_s)
 
@@ -155,6 +172,8 @@ class Leases:
 
     def receive_claim(self, peer: int, claim: LeaseClaim, now_s: float) -> None:
         lease_id = claim.lease_id
+        if len(lease_id) == _OUTBOX_LEASE_ID_BYTES:
+            self._vacant_since_s[lease_id] = now_s
         self._long_claim_times_s.get(lease_id, {}).pop(peer, None)  # It has lost this node's claim.
         has_priority = peer < self._own_short_address or lease_id == get_outbox_lease_id(peer)
         if lease_id != get_outbox_lease_id(self._own_short_address) and (

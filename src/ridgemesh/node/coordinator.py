@@ -39,6 +39,8 @@ from ridgemesh.radio.wire.routing_items import MESH_TIME_MAX_S
 _ATTACHMENT_QUERY_INTERVAL_S = 300.0
 _PEER_SILENCE_S = 1.5 * HEARTBEAT_INTERVAL_S
 _MESH_TIME_DELAY_MAX_S = 15.0
+# In a region, a backlog usually means a busy hub. A packet that is 10 s late cannot pass a challenge.
+_DISTRICT_COORDINATOR_COUNT_MAX, _REGION_WAIT_S_MAX = 20, 3.0
 _FIRST_MESH_QUERY_COUNT, _PERIODIC_MESH_QUERY_COUNT = 16, 4  # Of gateways. Most share one timebase.
 _OUTAGE_DETECTION_S = 90.0  # A session stays ready for up to this long after the hub has lost its path.
 
@@ -68,7 +70,9 @@ class CoordinatorNode(BackboneEndpointNode):
         assert membership is not None and context.uplink is not None and context.endpoint is not None
         self.messenger.store.enlarge_cache()
         roster, short_address = membership.roster, membership.short_address
-        self._send_queue = SendQueue(self._session, context.uplink, self._send_log_datagram)
+        is_region = len(roster.list_short_addresses(Role.COORDINATOR)) > _DISTRICT_COORDINATOR_COUNT_MAX
+        wait_s_max = _REGION_WAIT_S_MAX if is_region else math.inf
+        self._send_queue = SendQueue(self._session, context.uplink, self._send_log_datagram, wait_s_max)
         self._channel = MemberChannel(
             identity=context.identity,
             short_address=short_address,

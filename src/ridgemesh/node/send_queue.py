@@ -17,18 +17,23 @@ _AGE_S_MAX = 10.0
 
 
 class SendQueue:
-    """A bulk datagram is stamped when it leaves, because a replay window tolerates little reordering."""
+    """A bulk datagram is stamped when it leaves, because a replay window tolerates little reordering.
+
+    Other packets are dropped once their queue has not been empty for `wait_s_max`.
+    """
 
     def __init__(
         self,
         session: UplinkSession,
         uplink: UplinkPort,
         send_bulk_datagram: Callable[[int, bytes, float], object],
+        wait_s_max: float = math.inf,
     ) -> None:
         self._session, self._uplink, self._send_bulk_datagram = session, uplink, send_bulk_datagram
         self._packets: deque[BackbonePacket] = deque(maxlen=_COUNT_MAX)
         self._bulk_datagrams: deque[tuple[float, int, bytes]] = deque(maxlen=_COUNT_MAX)
         self._due_s = -math.inf
+        self._wait_s_max, self._drop_at_s = wait_s_max, math.inf
 
     @property
     def timer_s(self) -> float:
@@ -62,5 +67,8 @@ class SendQueue:
             added_at_s, recipient, content = self._bulk_datagrams.popleft()
             if now_s < added_at_s + _AGE_S_MAX:
                 self._send_bulk_datagram(recipient, content, now_s)
+        if now_s >= self._drop_at_s:
+            self._packets.clear()
+        self._drop_at_s = min(self._drop_at_s, now_s + self._wait_s_max) if self._packets else math.inf
         if self._packets:
             self._due_s = now_s + _POLL_INTERVAL_S

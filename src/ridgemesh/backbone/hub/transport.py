@@ -21,6 +21,7 @@ from ridgemesh.backbone.hub.loss_monitor import LossMonitor, Route, WatchedPacke
 from ridgemesh.backbone.hub.tables import PATH_LIFETIME_S, AnnounceSchedule, DuplicateFilter, Path, PathTable
 from ridgemesh.backbone.hub.upstream import Upstream
 from ridgemesh.backbone.link import limit_link_mtu, verify_link_proof
+from ridgemesh.backbone.member_codec import MEMBER_FORMAT
 from ridgemesh.backbone.packet import (
     FEDERATION_ADDRESS,
     HOP_COUNT_MAX,
@@ -58,6 +59,8 @@ REVERSE_LIFETIME_S = 1800.0
 LINK_SETUP_TIMEOUT_PER_HOP_S = 6.0
 LINK_IDLE_TIMEOUT_S = 900.0
 REVERSE_COUNT_MAX = 200_000
+# Members' datagrams get no proof, and would keep that table full. One other packet in 256 looks like one.
+_DATAGRAM_COUNT_MAX = 100_000
 LINK_COUNT_MAX = 50_000
 SUBSCRIPTION_COUNT_MAX = 4096  # Above the local and remote addresses of a gateway's whitelist.
 
@@ -133,6 +136,7 @@ class Hub:
         self.federation = Federation(peer_count, self._table, self._connections, random, send_bytes)
         self._is_federated = peer_count > 0
         self._keepalive_at_s = -math.inf
+        self._datagram_entries: OrderedDict[bytes, _ReverseEntry] = OrderedDict()
         self._upstream = Upstream(random)
         self._losses = LossMonitor()
         self._schedule = AnnounceSchedule()
@@ -374,7 +378,12 @@ class Hub:
     ) -> str | None:
         is_link_request = packet.packet_type == PacketType.LINK_REQUEST
         reply_address = compute_link_id(packet) if is_link_request else packet_hash
-        self._watch_packet(connection_id, reply_address, packet.destination, now_s)
+        is_from_node = self._connections[connection_id].session_address or self.federation.has_connection(
+            connection_id
+        )
+        is_datagram = is_from_node and not is_link_request and packet.body.startswith(MEMBER_FORMAT)
+        if not is_datagram:
+            self._watch_packet(connection_id, reply_address, packet.destination, now_s)
         path = self.federation.select_path(packet.destination, connection_id)
         if path is None:
             return "no_path"
@@ -388,6 +397,9 @@ class Hub:
             )
             insert_fairly(self._links, reply_address, link, LINK_COUNT_MAX, lambda other: other.initiator[0])
             packet = limit_link_mtu(packet, INTERFACE_MTU_BYTES)
+        elif is_datagram:
+            entry = _ReverseEntry(connection_id, path.connection_id, math.inf)
+            insert_bounded(self._datagram_entries, packet_hash, entry, _DATAGRAM_COUNT_MAX)
         else:
             entry = _ReverseEntry(connection_id, path.connection_id, now_s + REVERSE_LIFETIME_S)
             insert_fairly(
@@ -402,6 +414,7 @@ class Hub:
 
     def _route_proof(self, connection_id: int, packet: BackbonePacket) -> str | None:
         entry = self._reverse_entries.pop(packet.destination, None)
+        entry = entry or self._datagram_entries.pop(packet.destination, None)
         if entry is None or entry.recipient_connection_id != connection_id:
             return "no_reverse_entry"
         self._losses.record_proof(WatchedPacket(entry.sender_connection_id, packet.destination))

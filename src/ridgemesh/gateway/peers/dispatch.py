@@ -30,6 +30,7 @@ _COORDINATOR_PENDING_COUNT_MAX = 1024
 # A congested hub causes timeouts, so a timeout must not multiply a routine packet by the size of a region.
 # With more members of a role than this, searches after a timeout are paced, and start with few coordinators.
 _UNPACED_COUNT_MAX, _SEARCH_INTERVAL_S, _SEARCHED_COORDINATOR_COUNT = 20, 20.0, 4
+_SEARCH_TIME_PER_COORDINATOR_S = 2.0  # Each of them proves the message, and pushes it to all others.
 
 
 @dataclass(slots=True)
@@ -217,6 +218,8 @@ class Dispatcher:
         ):
             recipients, flags = [gateway], flags & ~DeliveryFlag.SEARCH
             timeout_s = max(timeout_s, self._get_timeout_s(gateway) if self._get_timeout_s else 0)
+        elif not gateway and pending.attempt_count > 1 and not self._acquire_search(pending.packet, now_s):
+            recipients = []
         else:
             recipients = channel.roster.list_short_addresses(Role.GATEWAY)
             is_direct = pending.attempt_count != _FORWARDED_SEARCH_INDEX
@@ -234,9 +237,9 @@ class Dispatcher:
         pending.flags |= DeliveryFlag.SEARCH
 
     def _acquire_search(self, packet: Packet, now_s: float) -> bool:
-        """Return whether all gateways get `packet`, although one is known and has not rejected it."""
+        """Return whether all gateways get `packet` after a timeout."""
         gateway_count = len(self._channel.roster.list_short_addresses(Role.GATEWAY))
-        if packet.is_emergency or gateway_count <= _UNPACED_COUNT_MAX:
+        if (packet.is_emergency and packet.kind != PacketKind.PROOF) or gateway_count <= _UNPACED_COUNT_MAX:
             return True
         if is_allowed := now_s >= self._search_allowed_s:
             self._search_allowed_s = now_s + _SEARCH_INTERVAL_S
@@ -256,7 +259,10 @@ class Dispatcher:
             return responsive if responsive and pending.attempt_count == 1 else everyone, 0
         if pending.attempt_count >= _OWNER_ATTEMPT_COUNT and responsive:
             return responsive, 0
-        owner = owners.select_owner(packet.source, pending.delivery_id, now_s, _SEARCH_INTERVAL_S * is_paced)
+        delay_s = (_SEARCH_INTERVAL_S if now_s >= self._search_allowed_s else math.inf) if is_paced else 0
+        owner = owners.select_owner(packet.source, pending.delivery_id, now_s, delay_s)
+        if is_paced and not owner:
+            self._search_allowed_s = now_s + _SEARCH_TIME_PER_COORDINATOR_S * len(everyone)
         return ([owner[0]], owner[1]) if owner else (everyone, 0)
 
     def _store_deliveries(self, deliveries: list[PendingDelivery]) -> list[PendingDelivery]:

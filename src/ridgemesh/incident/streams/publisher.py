@@ -80,9 +80,15 @@ class Publisher:
     def compute_digest(self) -> int:
         return crc32(self._streams.get_bucket_digests())
 
-    def greet_peers(self, now_s: float) -> None:
+    def select_greeted_peers(self, now_s: float) -> list[int]:
+        """After a hub's failure, all coordinators of a region join at once, and know each other already."""
+        online = self.list_online_peers(now_s)
+        is_many = len(online) > _HEARTBEAT_PEER_COUNT_MAX
+        return self._random.sample(online, _HEARTBEAT_PEER_COUNT_MAX // 2) if is_many else self._list_peers()
+
+    def greet_peers(self, peers: list[int], now_s: float) -> None:
         self._heartbeat_due_s = now_s + HEARTBEAT_INTERVAL_S * self._random.uniform(0.5, 1)
-        for address in self._list_peers():
+        for address in peers:
             self.send_heartbeat(address, now_s, requests_reply=True, is_joining=True)
 
     def send_heartbeat(

@@ -41,6 +41,7 @@ _REPLY_ROUND_TRIP_COUNT = 7
 _JOIN_TIMEOUT_S = 120.0
 _STORAGE_RETRY_S = 1.0
 _WARNING_PERCENT = 75
+_ACTIVE_READER_COUNT = 20  # The owners, and those that would succeed them.
 _OWNERSHIP_HOLD_DOWN_S = 10.0  # After a storage failure.
 _ADOPTION_INTERVAL_S = 0.05
 # More old rows than this are numbered only after the catch-up, in which other streams may settle them.
@@ -135,7 +136,8 @@ class StreamReplica:
         if not self.is_joining:
             self._join_deadline_s = now_s + _JOIN_TIMEOUT_S
         self.is_joining, self._active_at_s, self._heard_at_s = True, now_s, -math.inf
-        self._awaited_peers, self._reply_deadline_s = set(self.list_peers()), now_s + timeout_s
+        peers = self.publisher.select_greeted_peers(now_s)
+        self._awaited_peers, self._reply_deadline_s = set(peers), now_s + timeout_s
         self._prompt_reply_deadline_s = now_s + _REPLY_TIMEOUT_S
         with self.errors:
             self._join_entry_count = self._log.read_head().row_id
@@ -143,7 +145,7 @@ class StreamReplica:
         self.handle_membership_change(now_s)
         self.follower.start_join(timeout_s)
         self.reader.start_join(timeout_s, now_s)
-        self.publisher.greet_peers(now_s)
+        self.publisher.greet_peers(peers, now_s)
         self._update_state(now_s)
 
     def handle_membership_change(self, now_s: float) -> None:
@@ -345,7 +347,9 @@ class StreamReplica:
 
     def _maintain_stores(self, now_s: float) -> None:
         self.streams.save_settled_rows()
-        if self.get_turn_index(now_s) == 0 and not self.is_log_incomplete(now_s):
+        turn_index = self.get_turn_index(now_s)
+        self.reader.set_passive(turn_index >= _ACTIVE_READER_COUNT, now_s)
+        if turn_index == 0 and not self.is_log_incomplete(now_s):
             self._checkpoints.write_if_due()
 
     def _is_fetching(self) -> bool:

@@ -68,7 +68,7 @@ class StoreReader:
         self.loss_count = 0  # Of the stores that have come back with less than they had.
         self._streams, self._sealer, self._send_message = streams, sealer, send_message
         self._is_read_deferred, self._random = is_read_deferred, random
-        self._can_own = False
+        self._can_own = self._is_passive = False
         self._reading: set[int] = set()  # The gateways with an outstanding `Read`.
         self._first_responses: dict[int, Parts] | None = None  # By gateway, while `is_gathering`.
         self._incomplete: OrderedDict[tuple[object, ...], dict[int, RecordPart]] = OrderedDict()
@@ -103,6 +103,8 @@ class StoreReader:
 
     def start_join(self, initial_timeout_s: float, now_s: float) -> None:
         self.initial_timeout_s = initial_timeout_s
+        if self._is_passive:
+            return
         self._reading.clear()
         self._first_responses = self._first_responses or {}
         for gateway, store in self.stores.items():
@@ -115,8 +117,14 @@ class StoreReader:
             for gateway in self.stores:
                 self.request_poll(gateway, now_s)
 
+    def set_passive(self, is_passive: bool, now_s: float) -> None:
+        """With many peers ahead of it, a coordinator polls only at intervals, whatever happens."""
+        was_passive, self._is_passive = self._is_passive, is_passive
+        for gateway in self.stores if was_passive and not is_passive else ():
+            self.request_poll(gateway, now_s)
+
     def request_poll(self, gateway: int, now_s: float) -> None:
-        if store := self.stores.get(gateway):
+        if (store := self.stores.get(gateway)) and not self._is_passive:
             store.poll_due_s = now_s
             if not store.request_id or store.link.timeout_count:
                 store.request_id, store.timer_s, self.timer_s = 0, now_s, now_s
@@ -188,7 +196,10 @@ class StoreReader:
         store.link.record_timeout()
         store.request_id, store.is_awaited = 0, False
         store.poll_due_s = now_s
-        if store.link.timeout_count >= _TIMEOUT_COUNT_MAX:
+        if self._is_passive:
+            store.span, store.is_lacking = None, False
+            store.poll_due_s += _STANDBY_POLL_INTERVAL_S * self._random.uniform(0.2, 1)
+        elif store.link.timeout_count >= _TIMEOUT_COUNT_MAX:
             store.span, store.is_lacking = None, False
             store.poll_due_s += min(2.0 ** min(store.link.timeout_count, 8), _RETRY_INTERVAL_S_MAX)
 
