@@ -78,9 +78,7 @@ class Leases:
         self._own_short_address = own_short_address
         self._list_peers, self._send_message = list_peers, send_message
         self._long_claim_allowed_s = -math.inf
-        self._vacant_since_s: dict[
-            bytes, float
-        ] = {}  # By lease: its last claim, or the first call without one.
+        self._vacant_since_s: dict[bytes, float] = {}  # By lease: its last claim, or else the first call.
         self._long_claim_times_s: dict[bytes, dict[int, float]] = {}  # By lease and recipient.
         self._own_claim_times_s: dict[bytes, float] = {}
         self._lease_starts_s: dict[bytes, float] = {}

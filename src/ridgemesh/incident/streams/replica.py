@@ -348,7 +348,12 @@ class StreamReplica:
     def _maintain_stores(self, now_s: float) -> None:
         self.streams.save_settled_rows()
         turn_index = self.get_turn_index(now_s)
-        self.reader.set_passive(turn_index >= _ACTIVE_READER_COUNT, now_s)
+        is_alone = now_s > self._heard_at_s + HEARTBEAT_INTERVAL_S > -math.inf
+        self.reader.set_passive(turn_index >= _ACTIVE_READER_COUNT and not is_alone, now_s)
+        if is_alone and len(self.publisher.peers) >= _ACTIVE_READER_COUNT:  # No gateway searches so many.
+            for gateway, store in self.reader.stores.items():
+                if store.summary and not store.summary.is_owner:
+                    self.reader.request_poll(gateway, now_s)
         if turn_index == 0 and not self.is_log_incomplete(now_s):
             self._checkpoints.write_if_due()
 
