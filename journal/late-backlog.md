@@ -104,7 +104,7 @@ In the trees of seed 5004, the coordinator's remedy named one relay. With an upl
 
 ## Three slow tests that fail
 
-At fcf54737, both dense tests of `test_full_district.py` and `test_field_district_carries_its_load[303-4000-0.99-30]` fail. They are unchanged, and the cause is not known.
+At fcf54737, both dense tests of `test_full_district.py` and `test_field_district_carries_its_load[303-4000-0.99-30]` fail. They are unchanged. [A later entry](needless-control.md) has the causes.
 
 | Code | Dense idle share, at most 5% | Seed 303 on time, at least 99% |
 | --- | --- | --- |
