@@ -311,8 +311,8 @@ Their author lists these. Another model read the changes up to d38ca3bc, and fou
 | `test_over_the_air.py`, `test_supervisor.py` | Frequencies must differ only within two hops. The rest follows standby plans and the new reports. | No |
 | `test_frame.py`, `test_cell_headers.py`, `test_wire.py`, `test_modems.py`, `test_sx126x.py`, `test_degrees_and_minutes.py` | They follow the new formats, the longer latency, and a coordinate form that is now accepted. | No |
 | `RADIO_STATE_BYTES_MIN` | 10,688 instead of 10,960, with the owners' table counted separately | No |
-| `console/test_warnings.py`: `sos_without_an_uplink` | The banner may end with "It is carried by Near.", which is true once the neighbor has a copy. | Pending |
-| `certificates/test_handheld.py`: `duty_cycle_disables_custody` | The restriction is gone, so the test now forwards an SOS at 1%. | Pending |
+| `console/test_warnings.py`: `sos_without_an_uplink` | The banner may end with "It is carried by Near.", which is true once the neighbor has a copy. | Yes |
+| `certificates/test_handheld.py`: `duty_cycle_disables_custody` | The restriction is gone, so the test now forwards an SOS at 1%. | Yes |
 
 # Certificates as the only mechanism
 
