@@ -80,7 +80,7 @@ class HandheldCustody:
         self._uploads: dict[bytes, tuple[Packet, float]] = {}  # By key, each with its timeout.
         self._delayed_receipts: dict[bytes, tuple[int, float]] = {}  # By key, with the target and the time.
         self._handover_times_s: OrderedDict[bytes, float] = OrderedDict()  # By key.
-        self._copy_allowed_s = self._state_due_s = -math.inf
+        self._copy_allowed_s = self._state_due_s = self._proven_s = -math.inf
         self._pending_count = 0
         for entry in self.store.list_entries():
             if entry.status == CustodyStatus.WAITING:  # A gateway that has its proof sends that first.
@@ -269,7 +269,7 @@ class HandheldCustody:
         """Only a verified proof removes another holder's copy before that has been handed over."""
         if proof.destination == self._address:
             self._endpoint.apply_proof(proof, now_s)
-            self._own.scan_due_s = now_s
+            self._own.scan_due_s = self._proven_s = now_s
         for entry in self.store.remove_proven_entries(proof, self._roster):
             self._end_upload(entry.key)
             if self._links.request and self._links.request.key == entry.key:
@@ -434,11 +434,18 @@ class HandheldCustody:
         """Give one of the own bundles among `entries`, which have no working route, to one more carrier."""
         links = self._links
         emergencies = [entry for entry in entries if entry.is_emergency]
+        # An upstream that brings other proofs is only slow, and a probe takes a frame on every frequency.
+        is_working = (
+            self._radio.has_side_channel
+            and not emergencies
+            and now_s < self._proven_s + 2 * _RETRY_INTERVAL_S
+        )
         demand = Demand(
             has_bundles=bool(entries),
             has_emergency=bool(emergencies),
             has_own_emergency=any(not entry.depositor for entry in emergencies),
-            needs_upstreams=any(1 < e.attempt_count <= _PROBED_ATTEMPT_COUNT for e in entries),
+            needs_upstreams=not is_working
+            and any(1 < e.attempt_count <= _PROBED_ATTEMPT_COUNT for e in entries),
             needs_detour=any(map(_needs_detour, entries)),
         )
         neighbors = [other for other in links.list_neighbors(now_s) if now_s >= other.get_ready_s(now_s)]

@@ -25,7 +25,7 @@ HANDHELD_HOP_COUNT_MAX = 2
 NEIGHBOR_COUNT_MAX = 64
 FAILURE_COUNT_MAX = 7  # With this many unanswered requests in a row, a neighbor is no route.
 # A token bucket limits all that a handheld sends to others. Emergencies may overdraw it by another burst.
-AIRTIME_SHARE, SIDE_AIRTIME_SHARE, AIRTIME_BURST_S = 0.1, 0.2, 10.0
+AIRTIME_SHARE, SIDE_AIRTIME_SHARE, AIRTIME_BURST_S = 0.1, 0.35, 10.0
 
 _TOKEN_INTERVAL_S = 600.0
 _TOKEN_COUNT = 3
@@ -307,7 +307,9 @@ class NeighborLinks:
     def _draw_timeout_s(self) -> float:
         neighbor = self._neighbors.get(self.request.target) if self.request else None
         if neighbor and self._uses_side_channel(neighbor):
-            return self._random.uniform(*_SIDE_TIMEOUT_RANGE_S) * self._time_scale
+            is_slow = neighbor.is_congested and not self._radio.is_intermittent and neighbor.hop_count > 0
+            factor = _CONGESTED_TIMEOUT_FACTOR if is_slow else 1
+            return factor * self._random.uniform(*_SIDE_TIMEOUT_RANGE_S) * self._time_scale
         factor = _CONGESTED_TIMEOUT_FACTOR if neighbor and neighbor.is_congested else 1
         return factor * self._random.uniform(*_ANSWER_TIMEOUT_RANGE_S) * self._time_scale
 
@@ -348,6 +350,8 @@ class NeighborLinks:
         self._sequence = (self._sequence + 1) % SEQUENCE_COUNT
         if packet.peer_type is not PeerType.PROBE:
             is_congested = self._queue_delay_s > _CONGESTED_DELAY_S * self._time_scale
+            if self._radio.has_side_channel:  # Its answers may also wait for the budget.
+                is_congested |= self._budget_ready_s > now_s - self._burst_period_s / 2
             flags = (
                 PeerFlag.IS_INTERMITTENT * self._radio.is_intermittent | PeerFlag.IS_CONGESTED * is_congested
             )
