@@ -15,7 +15,7 @@ from support.search import assign_shape, call_messenger, create_search, create_s
 
 from ridgemesh.incident.search.shapes import ShapeKind, add_shapes, list_shapes
 
-FIRST_SEED = 4000
+FIRST_SEED = 6810
 
 
 def measure_delivery_s(seed, relay_count, has_hazard):

@@ -21,8 +21,9 @@ The coarser grid stays within the stated 5 m.
 
 | Option | Result |
 | --- | --- |
-| A message to each member | Chosen: the record's ordinary proof tells the coordinator who has the shape, and a member who joins the team later needs no other path. |
-| One broadcast to the team | Not built. It would save five of six copies when the team shares a relay, and is the next step for deep trees. |
+| A message to each member | Kept as the repair, and for small or mixed teams: the record's ordinary proof tells the coordinator who has the shape, and a member who joins the team later needs no other path. |
+| The same, 13 s apart | Rejected. At four hops, seeds 4000 to 4011, the median fell only from 109 to 101 s, and with a hazard from 170 to 100 s. The six copies collide with each other's proofs. |
+| One broadcast that lists its recipients | Chosen for four or more of one roster team, which is all that relays know. On those seeds, the median is 52 s with or without a hazard, and the maximum 75 s instead of 301 s. A hazard or note starts 60 s later. |
 | Pushing teammates' positions | Rejected: six members would each receive five positions for every one that they send. A handheld asks for them. |
 
 The briefing is for everyone, so it is broadcast, in parts of at most 140 bytes. A handheld that missed one sends short hashes of the records that it has, and gets the others.
@@ -38,7 +39,7 @@ Steps across a gap or faster than 3 m/s do not count, so a drive or a lost fix s
 
 Simulated beside 600 tracks and 1,500 texts an hour on one frequency, seeds 4001 and 4003: ten photos at once cost the texts 0.8 and 1.7 points, against a target of one. One of the ten was complete after 22 minutes. Two photos cost 0.4 and 1.2 points, which is two and six texts, so these runs cannot resolve the target.
 
-The checker of P5 reports waiting parts as dropped, because a bulk packet counts toward no backlog. On seed 4001, all 202 that it judged so were bulk, and 183 of them were transmitted later. It was left unchanged, since no scenario sends a photo.
+At that time, the checker of P5 took waiting parts for dropped ones. A gateway's status now lists them.
 
 ## Import
 

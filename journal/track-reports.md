@@ -39,14 +39,40 @@ No setting met both targets on one frequency, and the texts were given precedenc
 On the unseen seeds 4001 to 4003, that gives 47 to 51% on one frequency and at least 99.8% on eight, with at least 99.2% of texts on time. Beside 6,000 texts an hour on eight, it costs them 0.9 points against 600 s.
 The bulk class was rejected: it cost 11 points of fresh positions, and still left texts late.
 
-The study's model reached 94% on one frequency, with implicit proof ids, held proofs, lower transmit power, and teammates that report together in a phase that the gateways assign. The phases were not built, and are the next step.
+The study's model reached 94% on one frequency, with implicit proof ids, held proofs, lower transmit power, and teammates that report together in a phase that the gateways assign.
+
+## Why one frequency misses its target
+
+These are prototypes that were not kept, at 1be90428 with tuning seed 1101, one run of about 510 texts each. Every handheld reported every 290 s. The first five rows had a warm-up of 1,500 s, and the last two 1,800 s.
+
+| Reports | Texts on time | Positions under 300 s | Airtime in 1,200 s |
+| --- | --- | --- | --- |
+| Random phases | 88.3% | 88.4% | 6,434 s |
+| Teams evenly spread, teammates 0.5 s apart | 86.7% | 85.4% | 6,374 s |
+| The same, 1 s apart | 86.9% | 87.0% | 6,605 s |
+| The same, 2.5 s apart | 89.2% | 88.1% | 6,426 s |
+| 1 s apart; relays hold reports and their acknowledgements for 6.5 s, and nobody keeps silent after one | 91.6% | 88.5% | 6,254 s |
+| Bound: random phases, no trail, and no cumulative report after the first | 96.3% | 97.2% | 5,160 s |
+| The bound at 300 s, and at 600 s above congestion level 1 | 97.2% | 93.7% | 4,682 s |
+
+Phases alone gain nothing, because a relay forwards each report at once. Holding saves 6% of the headers' airtime. The bound sends only the newest fix and loses tracks, so no real design sends less, and its texts still miss 99%.
+The 7,400 reports an hour are too many frames for this channel access, whatever they hold. The study's other two parts, lower power and held proofs, are not built. The default stays: texts first.
 
 ## The map
 
 An open map fetched every position, member and team after each message. With 6,000 members and 11 messages a second, that took 41% of a core.
 It now fetches positions and track chunks after a cursor, and waits 30 times as long as a refresh took before the next routine one. An SOS or a user's action still refreshes at once. It takes under 2%.
 
-The node indexes tracks at the first request, and not at its start, so that a coordinator without a console pays nothing. The first map after a start therefore needs 15 to 32 s to draw a day of 600 tracks.
+The node indexes tracks only once a console has been opened, so that a coordinator without one pays nothing. Decoding a day of 600 tracks takes 13 s, which every start used to repeat.
+
+| Change | Before | After |
+| --- | --- | --- |
+| The index is saved every minute in a file of its own. In the message database, it would have needed checksums, salvage and a migration, for data that can be derived. | 13.2 s after a start | 1.0 s |
+| Each chunk keeps its JSON, in pages of 2 MiB. | 1.8 s for all tracks | 0.9 s |
+| The page fetches tracks while it loads, and the next page while it draws. | 0.9 s | 0.8 s |
+| Coverage reads 20 chunks at a time, and its samples are sorted into bands. | 7.0 s for 150 segments | 1.1 s |
+
+These are real processes and Chromium, on a machine whose other cores were busy.
 
 ## What went wrong
 
