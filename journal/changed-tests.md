@@ -343,3 +343,12 @@ Their author lists these. Another model read the changes up to d38ca3bc, and fou
 | `messaging/delivery/test_broadcasts.py`: `cannot_read_a_later_broadcast` | A revocation always has a key epoch, so the first step is a statement without its key. |
 | `crypto/test_certified_roster.py`: `member_count` | A founder can no longer have a certificate. |
 | `test_roster.py`, `test_proof_keys.py`, `test_installation.py`, `test_distribution.py`, `node/certificates/test_updater.py`, `incident/test_processes.py`, `upgrade/test_release_directories.py` | Only calls, file names, short addresses and statement numbers. Those about earlier releases' rosters sign them with a helper. |
+
+# The search tools
+
+| Test | Change |
+| --- | --- |
+| `console/test_conversations.py`: `names_the_coordinator_that_signed` | Under load, it clicked before the recipient's page had the message, and so opened the private conversation. It now waits for the row's preview. No assertion was removed. |
+| `incident/search/test_coverage.py`: `interrupted_measurement` | The meter now stops between batches, so the test sets the batch size to 1. |
+| `incident/search/test_requests.py`: `long_briefing` | It calls the new function for the briefing's photo. |
+| The simulated tests of tracks, shapes, people and photos | They hid their messages from the promise checker, and now end with its check. |

@@ -26,6 +26,9 @@ The coarser grid stays within the stated 5 m.
 | One broadcast that lists its recipients | Chosen for four or more of one roster team, which is all that relays know. On those seeds, the median is 52 s with or without a hazard, and the maximum 75 s instead of 301 s. A hazard or note starts 60 s later. |
 | Pushing teammates' positions | Rejected: six members would each receive five positions for every one that they send. A handheld asks for them. |
 
+On the unseen seeds 6810 to 6829, 159 of 160 runs at one to four hops took at most 120 s, and the other 125 s. The median at four hops was 49 s.
+In a district with 600 tracks and 1,500 texts an hour (`benchmarks/tracks.py --segments 30`, tuning seed 1101), 27 of 30 teams had their segment within 120 s, against 17 with one copy each. The texts were 94.3% on time, against 88.1%.
+
 The briefing is for everyone, so it is broadcast, in parts of at most 140 bytes. A handheld that missed one sends short hashes of the records that it has, and gets the others.
 
 ## Coverage

@@ -55,7 +55,7 @@ These are prototypes that were not kept, at 1be90428 with tuning seed 1101, one 
 | Bound: random phases, no trail, and no cumulative report after the first | 96.3% | 97.2% | 5,160 s |
 | The bound at 300 s, and at 600 s above congestion level 1 | 97.2% | 93.7% | 4,682 s |
 
-Phases alone gain nothing, because a relay forwards each report at once. Holding saves 6% of the headers' airtime. The bound sends only the newest fix and loses tracks, so no real design sends less, and its texts still miss 99%.
+Phases alone gain nothing, because a relay forwards each report at once. Holding saves 6% of the headers' airtime. The bound sends only the newest fix and loses tracks, so no design with a frame for each report sends less, and its texts still miss 99%.
 The 7,400 reports an hour are too many frames for this channel access, whatever they hold. The study's other two parts, lower power and held proofs, are not built. The default stays: texts first.
 
 ## The map

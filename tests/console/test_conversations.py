@@ -17,6 +17,8 @@ def test_text_to_command_names_the_coordinator_that_signed(start_node, hub_port,
     expect(sender.locator(".detail h1")).to_have_text("command")
     send_text(sender, "Helicopter is ready")
     expect(sender.locator(".message")).to_contain_text("Deliveredto Base")
+    # Until the page has the message, the only row of that name opens the private conversation.
+    expect(recipient.locator("a.row", has_text="Air Desk").first).to_contain_text("Helicopter is ready")
     click_link(recipient, "Air Desk")
     expect(recipient.locator(".audience")).to_contain_text("All coordinators see this")
     expect(recipient.locator(".message")).to_contain_text("Helicopter is ready")
