@@ -232,3 +232,25 @@ omits members.
 One machine cannot answer it. A district on real processes takes about 1.5 cores, and each of 200 coordinators follows all 28 messages a second at about 4.5 ms each, which makes 40 cores before any slack.
 Cells also need hosts that answer within 35 ms, and the simulator hid the last collapse, because its hosts and hubs are infinitely fast.
 The smallest adequate cluster is therefore 12 machines of 6 cores for the nodes, one of 4 for the radio model and the checker, and two of 2 for the hubs.
+
+### The first run: stable until the hub was lost
+
+Commit 27693eab ran seed 5036 with `--field --command --frequencies 8 --load 100000 --warmup 1200`, 200 coordinators, the full backbone load and two federated hubs, on Python 3.14.
+The machines were virtual, and lost 3 to 26% of their CPU time to other tenants. Before the run, the controller stopped decoding the checker's records, and each shard began to audit its own disks. The controller then took 55% of a core.
+
+From 1,200 to 1,680 s, 89.6% of 13,520 messages were on time, and 103 of 104 emergencies. The backlog was steady, and no promise broke. The hub took 30% of a core and sent 1.55 MB/s, of which 0.36 MB/s was idle traffic.
+
+At 1,806 s, the active hub's machine and one with a twelfth of the nodes were destroyed. **The region never recovered:** under 5% of the later messages were on time, and eight minutes later the spare hub still had 75 MB in its receive queues.
+That is 15 s of its input, and a challenge times out after 10 s, so every delay caused more packets. Four seconds of that input had 17,500 packets a second:
+
+| Packets a second | Kind |
+| --- | --- |
+| 6,170 | Proofs, which a coordinator repeated to all 120 gateways after a timeout |
+| 3,040 | Claims of leases between coordinators |
+| 1,690 | Messages, which a gateway repeated to all 200 coordinators |
+| 1,650 | The log |
+| 1,520 | Challenges |
+| 1,210 | Orders |
+| 2,220 | All others |
+
+Two gateways also dropped 11 replies in the second in which they reached the spare hub (P5). The checker, whose search was linear in the pending replies, fell minutes behind, so the run was ended with its record at 2,000 s, and has no verdict on the testbed's timing.
