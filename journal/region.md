@@ -254,3 +254,8 @@ That is 15 s of its input, and a challenge times out after 10 s, so every delay 
 | 2,220 | All others |
 
 Two gateways also dropped 11 replies in the second in which they reached the spare hub (P5). The checker, whose search was linear in the pending replies, fell minutes behind, so the run was ended with its record at 2,000 s, and has no verdict on the testbed's timing.
+
+### The second run
+
+**Question.** With the repetitions bounded (cdaae08a, 15a5b111), does the region survive that loss, on eight frequencies and on one? One machine cannot load 320 uplinks and keep a hub's speed meaningful, which a local attempt confirmed.
+The first run's nodes used under 2.3 cores and 13.5 GB on each machine, so these have five cores, and four for one frequency.
