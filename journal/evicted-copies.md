@@ -8,10 +8,10 @@
 | --- | --- | --- |
 | Seed 5026 at 12,000/h, 2,297 s | a34e964e | A gateway sent a proof to a peer that had no entry for the handheld. The same frame's other six packets evicted the copy before the result `unknown` returned, so no search followed. |
 | Cold start of seed 4106, 907 s | 9a8785ec | The same. |
-| A crowd in cells | | Not reproduced in four runs. [Its trace](cell-scheduler.md#open) describes the same sequence. |
+| A crowd in cells | | Not reproduced in three runs of three trees, before the fix. [Its trace](cell-scheduler.md#open) describes the same sequence. |
 | Fault schedule 506, 1,621 s | fcf54737 with two reverts | A handheld had moved, and closed a link that it was still opening. Its new gateway handed the close to the old one, which had only just got the request, and removed the entry. The outsider's link proof then met no entry. |
 
-Contention brings a gateway one or two packets in a frame, and a cell up to ten. The 580 bytes for copies were sized for the former.
+Contention brings a gateway one or two packets in a frame, and a cell seven or more. The 580 bytes for copies were sized for the former.
 The wrong location probably comes from a message that a former gateway hands over: its recipient's gateway takes the sender of a delivery for the source's gateway. That now costs one round trip, so it stays.
 
 ## Decision

@@ -22,7 +22,7 @@ It is cut down to the crowd's 300 handhelds, their gateway and the relays in the
 | 6201 | **250 bytes, behind at least 400 in all** | 125 | 91 | 365 |
 
 Both directions now progress, and coordinators' messages lose half of their rate. The total rose by 7 to 14%, which single runs cannot tell from noise.
-The crowd still offered about 15 times as many upward messages as were proven. The number of emergencies proven in those 20 minutes did not change.
+Most of the 1,800 to 1,900 messages to coordinators were still unproven at the end. The number of emergencies proven in those 20 minutes did not change.
 
 ## Rejected without a run
 
