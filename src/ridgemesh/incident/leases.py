@@ -183,13 +183,14 @@ class Leases:
             self._own_claim_times_s.pop(lease_id, None)
 
     def list_claims(self, peer: int, now_s: float) -> list[LeaseClaim | LeaseClock]:
-        """Return what `peer` must know when it has just connected."""
+        """Return what `peer` must know when it has just connected. Only successors repeat others' clocks."""
+        index = sum(peer != other < self._own_short_address for other in self._list_peers(now_s))
         for sent_times_s in self._long_claim_times_s.values():
             sent_times_s.pop(peer, None)
         clocks = (
             LeaseClock(key, max(int(now_s + origin_s), 0))
             for key, origin_s in self._clock_origins_s.items()
-            if self.is_leased_to_peer(key[:_OUTBOX_LEASE_ID_BYTES], now_s)
+            if index < _SUCCESSOR_COUNT and self.is_leased_to_peer(key[:_OUTBOX_LEASE_ID_BYTES], now_s)
         )
         own_ids = (key for key in self._own_claim_times_s if self._is_claimant(key, now_s))
         return [*clocks, *(message for key in own_ids for message in self._create_claim(key, now_s))]

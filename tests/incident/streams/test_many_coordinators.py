@@ -6,9 +6,10 @@ from unittest.mock import patch
 
 import pytest
 from support.command import create_command_district, raise_alert, submit_message
-from support.stream_log import deliver_message, get_log_status, stop_nodes
+from support.stream_log import deliver_message, get_log_status, start_coordinator, stop_nodes
 
 from ridgemesh.backbone.member_channel import MemberChannel, MessageType
+from ridgemesh.incident.leases import get_outbox_lease_id
 from ridgemesh.messaging.model import COMMAND_RECIPIENT
 
 
@@ -42,6 +43,21 @@ def test_few_peers_get_every_claim_and_any_takes_over(stopped_successor_count, t
     assert sum(node.node.messenger.get_pending_reason(order_id) != "standby" for node in peers) == 1
     simulation.restart_node(gateway)
     simulation.wait_until(lambda: all(node.get_status(order_id) == "delivered" for node in peers), 200)
+
+
+def test_only_successors_repeat_the_authors_clocks_to_a_newcomer():
+    simulation = create_command_district(10)
+    newcomer, *authors = simulation.coordinators
+    stop_nodes(simulation, newcomer, simulation.gateways[0])
+    for author in authors:
+        submit_message(author, simulation.handhelds[0].address, "Return")
+    simulation.advance_time(41)
+    with count_datagrams() as counts:
+        start_coordinator(simulation, newcomer)
+    assert counts[MessageType.INCIDENT] <= 9 + 4 * 8
+    leases, now_s = newcomer.node.replica.leases, newcomer.host.now_s
+    lease_ids = [get_outbox_lease_id(author.host.membership.short_address) for author in authors]
+    assert all(leases.get_lease_time_s(lease_id, 0, now_s) for lease_id in lease_ids)
 
 
 @pytest.fixture
