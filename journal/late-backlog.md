@@ -118,7 +118,7 @@ At fcf54737, both dense tests of `test_full_district.py` and `test_field_distric
 | That without ec984ae0 | 4.4%, and 600 | 98.96% |
 
 In the last row, removing the backlog's waits, its withdrawals, its larger window, its order of retries or either faster decay left the 98.96% unchanged, so none of those acts in that district.
-The same held for 877008f4 and 35db2579. Whatever changed the share between 6ea87769 and 0273e3f5 is therefore probably in 5ca4096b, although its switch is off.
+The same held for 877008f4 and 35db2579. Whatever changed the share between 6ea87769 and 0273e3f5 seemed to be in 5ca4096b, but a comparison of the frames later ruled that out.
 
 Reverting ec984ae0 and the admission level's idle decay made fault schedule 506 fail, so the revert was not kept. That failure shows a further bug, which the present random draws hide.
 Almost any change of a frame's size gives these tests other draws and might pass them, but would fix nothing. The next step is the breakdown of seed 303's 23 late messages, and of the dense district's idle airtime.

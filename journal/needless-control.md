@@ -50,6 +50,9 @@ Messages to a handheld that had walked out of range were about an eighth of the 
 Each row after the first also has the changes for the dense district, except for the fade. Only the two paging changes of the last row were adopted: after three failed frames, a handheld was reached in a median of 68 s instead of 124 s.
 Both rows with one acknowledgement had more duplicates than the bytes that it saved.
 
+**Commit 5ca4096b changed nothing.** On seed 303, it sends the same frames at the same times as 6ea87769 and e00e70a8. The first difference is in 0273e3f5, the backlog, at 2,854 s, in the time of one handheld's message.
+Which of its lines causes that was not isolated. The remaining 15 minutes then have other draws, and six more late messages are within their noise.
+
 **Wrong guess.** A packet needs the same number of attempts at any spacing, so I expected sooner retries to be free. They raised both lost and duplicate frames, as [the model](contention-model.md#what-lost) had found.
 
 ## Positions that exceed the channel
