@@ -3,9 +3,19 @@
 import pytest
 from support.cells import create_cell_mesh, drop_frames, list_sent_frames
 
+from ridgemesh.core.arena import Arena
 from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.radio.access.cells import windows
-from ridgemesh.radio.wire.cell_headers import CellHeader, PollHeader, ResponseHeader, SlotHeader
+from ridgemesh.radio.access.cells.requests import RequestQueue
+from ridgemesh.radio.wire.cell_headers import (
+    CellHeader,
+    PollHeader,
+    ResponseHeader,
+    SlotAccess,
+    SlotHeader,
+    create_slot_id,
+)
+from ridgemesh.radio.wire.frame import Frame
 
 
 def create_busy_mesh():
@@ -98,3 +108,56 @@ def test_handheld_asks_for_a_proof_that_it_missed_together_with_a_grant():
     mesh["g0"].send_payload(handheld.short_address, b"with a grant")
     mesh.advance_time(20)
     assert dropped[0].header.grants and len(dropped[0].hops) == 2 and proof in handheld.packets
+
+
+def create_requests(*requests):
+    """Each of `requests` has a handheld, its size and its slack. All arrive at time 0."""
+    queue = RequestQueue(Arena(1000))
+    for handheld, size_bytes, slack_s in requests:
+        header = SlotHeader(1, 0, SlotAccess.FIRST_ATTEMPT, size_bytes, slack_s=slack_s)
+        queue.receive_slot(Frame(handheld, frame_id=create_slot_id(handheld, header)), header, 0)
+    return queue
+
+
+@pytest.mark.parametrize(("now_s", "expected"), [(10, [3, 4, 2]), (40, [4, 2, 3]), (75, [2, 3, 4])])
+def test_requests_go_by_deadline_until_they_are_overdue(now_s, expected):
+    queue = create_requests((2, 20, 80), (3, 20, 20), (4, 70, 24))
+    assert [request.address for request in queue.list_requests(now_s)] == expected
+
+
+def test_full_request_queue_drops_the_least_urgent_request():
+    queue = create_requests((2, 20, 240), *((handheld, 20, 80) for handheld in range(300, 340)))
+    assert [request.address for request in queue.list_requests(0)] == list(range(300, 340))
+    assert queue.record_grants({300}, False, 0) == [handheld.to_bytes(2) for handheld in range(301, 340)]
+
+
+def test_silent_handheld_gets_one_packet_until_it_answers_and_then_all():
+    mesh = create_cell_mesh("g0-h1", {}, {"g0": 1}, loss=0)
+    start_index, end_s = len(mesh.frames), mesh.scheduler.now_s + 28
+    drop_frames(mesh["h1"], lambda frame: frame.hops and mesh.scheduler.now_s < end_s)
+    payloads = [bytes([index]) * 10 for index in range(3)]
+    for payload in payloads:
+        mesh["g0"].send_payload(mesh["h1"].short_address, payload)
+    mesh.advance_time(27)
+    counts = [
+        len(frame.hops) for frame in list_sent_frames(mesh, "g0", CellHeader, start_index) if frame.hops
+    ]
+    assert counts[:3] == [3, 3, 1] and set(counts[2:]) == {1}
+    mesh.advance_time(30)
+    assert sorted(mesh["h1"].list_payloads()) == payloads
+
+
+def test_handheld_asks_for_a_proof_whose_indications_it_has_missed_too():
+    mesh = create_cell_mesh("g0-h1", {}, {"g0": 1}, loss=0)
+    handheld = mesh["h1"]
+    handheld.radio.expect_proof(send_message(mesh, "h1", 10))
+    mesh.advance_time(8)
+    end_s, start_index = mesh.scheduler.now_s + 1, len(mesh.frames)
+    drop_frames(
+        handheld, lambda frame: frame.indications or (frame.hops and mesh.scheduler.now_s < end_s + 6)
+    )
+    proof = Packet(PacketKind.PROOF, UPLINK_ADDRESS, handheld.short_address, bytes(49))
+    mesh["g0"].send_packet(proof)
+    mesh.advance_time(40)
+    assert proof in handheld.packets
+    assert list_sent_frames(mesh, "h1", SlotHeader, start_index)[0].header.inquiry_age_s

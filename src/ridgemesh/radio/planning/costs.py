@@ -35,6 +35,8 @@ class PlannerSettings:
     weak_handheld_scale_db: float = 3.29
 
     link_conflict_weight: float = 1.5  # Of a handheld behind a link, relative to one in the cell.
+    # A poll or response lasts seconds, so it overlaps a frame of even an empty cell with this probability.
+    link_overlap: float = 0.5
     two_hop_conflict: float = 0.1
     idle_duty: float = 0.05  # The share of time in which an empty cell transmits.
 

@@ -41,6 +41,7 @@ def create_dense_settings(settings: PlannerSettings) -> PlannerSettings:
         depth_gain=6.0,
         depth_lateness=5.0,
         link_conflict_weight=3.0,
+        link_overlap=0.0,
         two_hop_conflict=0.0,
         period_idle_s=settings.period_min_s,
     )

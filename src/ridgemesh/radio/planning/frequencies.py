@@ -71,12 +71,15 @@ def compute_conflicts(survey: Survey, forest: Forest, aligned: Set[int]) -> Step
             yield
         signal_db = levels_db[victim.receiver][victim.sender]
         is_protected = victim.receiver == victim.owner and victim.owner in aligned
+        is_link = victim.sender in forest.relays and victim.receiver in forest.relays
+        overlap = forest.settings.link_overlap * is_link
         for sender, level_db in sorted(levels_db[victim.receiver].items()):
             loss = victim.weight / (1 + math.exp((signal_db - level_db - _CAPTURE_DB) / _CAPTURE_SCALE_DB))
             for owner, duty in duties[sender].items():
                 if owner != victim.owner and not (is_protected and sender == owner and owner in aligned):
-                    conflicts[owner][victim.owner] += loss * duty
-                    conflicts[victim.owner][owner] += loss * duty
+                    conflict = loss * (duty + overlap * (sender == owner))
+                    conflicts[owner][victim.owner] += conflict
+                    conflicts[victim.owner][owner] += conflict
     # Handhelds move, so relays within two hops conflict even if they have no handheld in common.
     for address, relay in forest.relays.items():
         for other in forest.relays.values():

@@ -1,6 +1,7 @@
 """Channel access at a handheld that can use cells: which cell it is in, and when it listens elsewhere."""
 
 import math
+from typing import Any
 
 from ridgemesh.radio.access.cells.congestion import CellCongestionControl
 from ridgemesh.radio.access.cells.demand import DemandEstimator
@@ -122,6 +123,23 @@ class HandheldCellAccess(SwitchingAccess):
 
     def _list_likely_frequencies(self, now_s: float) -> list[int]:
         return self._table.list_known_frequencies(now_s)
+
+    def _list_search_frequencies(self, now_s: float) -> list[int]:
+        """A lost cell has usually only faded, so a search returns to it often, and waits for a frame."""
+        frequencies = super()._list_search_frequencies(now_s)
+        if not (self._client and self._mode is AccessMode.CELL):
+            return frequencies
+        home = self._client.cell.frequency
+        others = [frequency for frequency in frequencies if frequency != home]
+        return [
+            item for index in range(0, len(others), 2) for item in (*others[index : index + 2], home, home)
+        ]
+
+    def get_status(self, now_s: float) -> dict[str, Any]:
+        status = super().get_status(now_s)
+        if self._client and self._mode is AccessMode.CELL:  # The modem may be scanning another frequency.
+            status["cell"]["frequency"] = self._client.cell.frequency
+        return status
 
     def _get_cell_timer(self) -> float:
         client = self._client

@@ -19,7 +19,7 @@ ANSWER_KINDS = PacketKind.PROOF, PacketKind.OUTSIDER_PROOF, PacketKind.LINK
 _PROOF_BYTES = 52
 _OUTSIDER_PROOF_BYTES = 82
 _FRAGMENT_BYTES = 230
-_ANSWERED_ATTEMPT_COUNT = 2  # Later attempts get an empty slot, because the handheld has probably left.
+_ANSWERED_ATTEMPT_COUNT = 2  # In a busy cell, later attempts get an empty slot: the handheld may have left.
 
 
 class Candidate(NamedTuple):
@@ -62,12 +62,12 @@ def measure_bytes(candidates: list[Candidate]) -> int:
     return sum(candidate.size_bytes for candidate in candidates)
 
 
-def estimate_answer_bytes(packet: Packet, attempt_count: int) -> int:
+def estimate_answer_bytes(packet: Packet, attempt_count: int, is_busy: bool) -> int:
     """Return the grant that a handheld probably needs after it has received `packet`."""
-    if attempt_count >= _ANSWERED_ATTEMPT_COUNT:
+    if is_busy and attempt_count >= _ANSWERED_ATTEMPT_COUNT:
         return 0
     if is_lookup_part(packet):
-        return 0 if attempt_count else _FRAGMENT_BYTES
+        return 0 if attempt_count and is_busy else _FRAGMENT_BYTES
     if packet.kind is PacketKind.FRAGMENT and (position := packet.payload[3:4]):
         index, last_index = divmod(position[0], 16)
         if index != last_index:

@@ -11,9 +11,9 @@ from ridgemesh.radio.wire.cell_headers import REQUEST_SIZES_BYTES, SLACK_MAX_S, 
 from ridgemesh.radio.wire.frame import Frame
 
 _REQUEST_COUNT = 40
-_GRANT_ATTEMPT_COUNT_MAX = 4
-# After this many unused grants, or one fewer for a long grant, the handheld has probably left. Further grants
-# have only the room to repeat the request.
+_GRANT_ATTEMPT_COUNT_MAX, _BUSY_ATTEMPT_COUNT_MAX = 7, 4
+# After this many unused grants, or one fewer for a long grant, the handheld may have left. In a busy cell,
+# further grants have only the room to repeat the request.
 _FULL_ATTEMPT_COUNT, _LONG_GRANT_BYTES = 3, 70
 _OVERDUE_SLACK_S, _OVERDUE_WAIT_S = 350.0, 30.0
 _NO_ACK = -1
@@ -32,9 +32,7 @@ class GrantRequest(NamedTuple):
 
     @property
     def payload_bytes(self) -> int:
-        size_bytes = REQUEST_SIZES_BYTES[self.size_index]
-        is_absent = self.attempt_count + (size_bytes > _LONG_GRANT_BYTES) >= _FULL_ATTEMPT_COUNT
-        return 0 if is_absent and not self.is_emergency else size_bytes
+        return REQUEST_SIZES_BYTES[self.size_index]
 
     @property
     def needs_ack(self) -> bool:
@@ -50,7 +48,7 @@ class GrantRequest(NamedTuple):
     def measure_slack_s(self, now_s: float) -> float:
         """A request that has missed its deadline yields to those that can still meet theirs."""
         slack_s = SLACK_MAX_S - compute_age_s(self.deadline_stamp, now_s + SLACK_MAX_S)
-        is_overdue = slack_s < -get_grace_s(REQUEST_SIZES_BYTES[self.size_index]) and not self.attempt_count
+        is_overdue = slack_s < -get_grace_s(self.payload_bytes) and not self.attempt_count
         return slack_s + _OVERDUE_SLACK_S * is_overdue
 
 
@@ -59,9 +57,8 @@ class RequestQueue(AddressTable[GrantRequest]):
         super().__init__(arena, "cell_requests", _REQUEST_COUNT, "B?HHbB", GrantRequest)
 
     def list_requests(self, now_s: float) -> list[GrantRequest]:
-        """Return those that may get a grant, the most urgent first."""
-        requests = (request for request in self if request.attempt_count < _GRANT_ATTEMPT_COUNT_MAX)
-        return sorted(requests, key=lambda request: request.measure_slack_s(now_s))
+        """Return the requests, the most urgent first."""
+        return sorted(self, key=lambda request: request.measure_slack_s(now_s))
 
     def measure_wait_s(self, now_s: float) -> float:
         """Return how long the oldest request has waited for its first grant. Overdue ones count little."""
@@ -72,13 +69,19 @@ class RequestQueue(AddressTable[GrantRequest]):
         )
         return max([0.0, *waits_s])
 
-    def record_grants(self, granted: set[int], now_s: float) -> list[bytes]:
+    def record_grants(self, granted: set[int], is_busy: bool, now_s: float) -> list[bytes]:
         """Count an attempt for each of `granted`. Return the acknowledgements that the others are owed."""
         requests = self.list_requests(now_s)
         self.clear()
         for request in requests:
             attempt_count = request.attempt_count + (request.address in granted)
-            self.put_record(request._replace(ack_prefix=_NO_ACK, attempt_count=attempt_count))
+            is_saving = is_busy and not request.is_emergency
+            is_long = request.payload_bytes > _LONG_GRANT_BYTES
+            size_index = request.size_index * (not is_saving or attempt_count + is_long < _FULL_ATTEMPT_COUNT)
+            if attempt_count < (_BUSY_ATTEMPT_COUNT_MAX if is_saving else _GRANT_ATTEMPT_COUNT_MAX):
+                self.put_record(
+                    request._replace(size_index=size_index, ack_prefix=_NO_ACK, attempt_count=attempt_count)
+                )
         return [
             (request.ack_prefix << 9 | request.address).to_bytes(2)
             for request in requests

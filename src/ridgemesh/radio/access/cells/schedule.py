@@ -49,6 +49,7 @@ class RelaySchedule:
         self._announcement: CellAnnouncement | None = None  # It precedes the next cell frame.
         self._announced_s = 0.0
         self._idle_end_s = self._long_window_s = self._unscheduled_s = self._period_updated_s = -math.inf
+        self._urgent_window_s = self._exchange_s = -math.inf  # When each has last started.
         self.cell_overhead_s = station.timing.get_airtime_s(CELL_HEADER_BYTES) + station.timing.latency_max_s
 
     def apply_plan(self, plan: RelayPlan, origin_s: float, now_s: float) -> None:
@@ -141,15 +142,14 @@ class RelaySchedule:
         entries = station.link.list_sendable_entries(now_s)
         cell_entries = [entry for entry in entries if not station.context.is_relay(entry.next_hop)]
         limit_s = due_s
-        if due_s < now_s + _FORCED_WINDOW_S and (
-            now_s - cell.sent_s > _STARVED_S
-            or (
-                now_s - self._long_window_s > station.period_s
-                and (
-                    cell.measure_wait_s(cell_entries, now_s) > _STARVED_S or cell.has_emergency(cell_entries)
-                )
-            )
-        ):
+        is_starved = now_s - cell.sent_s > _STARVED_S or (
+            now_s - self._long_window_s > station.period_s
+            and cell.measure_wait_s(cell_entries, now_s) > _STARVED_S
+        )
+        # For an emergency, one window may delay each poll.
+        is_urgent = self._urgent_window_s <= self._exchange_s and cell.has_emergency(cell_entries)
+        if due_s < now_s + _FORCED_WINDOW_S and (is_starved or is_urgent):
+            self._urgent_window_s = now_s
             limit_s = now_s + _FORCED_WINDOW_S
         limit_s = min(limit_s, departure_s, now_s + _AVAILABLE_MAX_S)
         is_aligned = False
@@ -192,6 +192,7 @@ class RelaySchedule:
         child = self._children.get_record(address)
         assert child is not None
         interval_s = self._children.choose_interval_s(child, self._list_own_visits())
+        self._exchange_s = now_s
         self._poller.start_exchange(child, interval_s, now_s)
 
     def _send_unscheduled_frame(

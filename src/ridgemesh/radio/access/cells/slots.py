@@ -40,6 +40,7 @@ _BLOCK_COUNT = 12
 _LEVEL_PER_FAILURE = 0.4
 _FREE_FAILURE_COUNT = 5
 _OWN_LEVEL_MAX = 5.5
+_LOSSY_LEVEL_MAX = 1.0  # If it also misses cell frames, its link explains the failures.
 _LATE_FAILURE_COUNT = 3
 _CONGESTED_LEVEL = 1.0
 _OVERDUE_LEVEL = 1.5
@@ -48,7 +49,8 @@ _GRANT_TIMEOUT_S = 50.0  # Plus a period, and twice the wait that the cell adver
 _ACK_TIMEOUT_S = 60.0  # The next cell frame nearly always settles a packet sooner.
 _LATENESS_MAX_S = 0.03  # A host that wakes later leaves its slot unused.
 _EMERGENCY_BYTES_MAX = 70
-_EMERGENCY_COPY_COUNT = 3  # Of a request, in one window.
+_EMERGENCY_COPY_COUNT = 3  # Of a request, in the slots of one window.
+_GAP_DELAY_S = 0.09  # By then, the relay's next frame has started, and a modem senses it.
 _STANDING_EXCESS_BYTES = 20
 _MISS_COUNT_MAX = 8
 _INQUIRY_AGE_MAX_S = 150
@@ -74,6 +76,14 @@ class _Window(NamedTuple):
     @property
     def end_s(self) -> float:
         return self.start_s + self.slot_s * self.slot_count
+
+    @property
+    def gap_s(self) -> float:
+        """When an emergency's last request is due. Carrier sense holds it until the relay's next frame ends.
+
+        Every answer to that frame waits for the modem's latency, so the request collides with none.
+        """
+        return self.end_s + _GAP_DELAY_S
 
 
 class _SentFrame(NamedTuple):
@@ -150,7 +160,7 @@ class SlotClient:
         assert frame.advertisement is not None
         written_s = timing.compute_write_time_s(frame_bytes, now_s)
         written_s -= self._filter.add_sample(written_s - header.timestamp * TIMESTAMP_STEP_S, False)
-        self._count_misses(header.sequence, now_s)
+        miss_count = self._count_misses(header.sequence, now_s)
         start_s = written_s + timing.get_airtime_s(frame_bytes) + timing.turnaround_s
         self.slot_s, self._grant_bytes = math.inf, None
         for handheld, payload_bytes in header.grants:
@@ -168,7 +178,11 @@ class SlotClient:
         )
         if self._sent_frames or (frame.acks and self._link.queue.used_bytes):
             self._receive_feedback(frame, written_s, now_s)
-        if self._miss_mask and create_indication(own_address) in frame.indications:
+        # After that many misses, the indications and the repeated grants may all have been lost.
+        has_gap = miss_count >= INDICATION_COPY_COUNT
+        if has_gap and self._grant_bytes is None and self._requested_s < now_s and not header.pace.wait_s:
+            self._request = None
+        if has_gap or (self._miss_mask and create_indication(own_address) in frame.indications):
             self._miss_mask = 0
             if self._link.list_entries(EntryState.ACCEPTED):
                 self._inquiry_since_s = min(self._inquiry_since_s, self._missed_since_s)
@@ -180,7 +194,8 @@ class SlotClient:
         self._may_contend = self._grant_bytes is None and (has_emergency or not self._sent_frames)
         self._copy_count = 0
 
-    def _count_misses(self, sequence: int, now_s: float) -> None:
+    def _count_misses(self, sequence: int, now_s: float) -> int:
+        """Return how many cell frames have passed since the last one that this handheld received."""
         miss_count = (sequence - self.window.sequence - 1) % CELL_SEQUENCE_MODULUS
         miss_count = min(miss_count, _MISS_COUNT_MAX) if self._received_s < math.inf else 0
         self.cell.record_misses(miss_count, 1, now_s)
@@ -189,6 +204,7 @@ class SlotClient:
             self._missed_since_s = self._received_s
         self._miss_mask |= (1 << miss_count) - 1 & _INDICATION_MASK
         self._received_s = now_s
+        return miss_count
 
     def _receive_feedback(self, frame: Frame, written_s: float, now_s: float) -> None:
         """A frame is lost if a cell frame that was written after its arrival lacks the acknowledgement."""
@@ -222,6 +238,8 @@ class SlotClient:
         window, self._may_contend = self.window, False
         first_index = max(math.ceil((min(earliest_s, window.end_s) - window.start_s) / window.slot_s), 0)
         if (slot_count := window.slot_count - first_index) <= 0:
+            if self._link.emergency_due_s <= now_s and earliest_s < window.end_s:
+                self.slot_s = window.gap_s
             return
         backoff_count = self._compute_backoff_count(now_s)
         if self._link.emergency_due_s <= now_s:
@@ -237,7 +255,8 @@ class SlotClient:
 
     def _compute_backoff_count(self, now_s: float) -> float:
         """Return the slots over which attempts spread. A relay that decodes nothing has a low level."""
-        own_level = min(self.failure_count - _FREE_FAILURE_COUNT, _OWN_LEVEL_MAX)
+        level_max = _LOSSY_LEVEL_MAX if self._miss_mask else _OWN_LEVEL_MAX
+        own_level = min(self.failure_count - _FREE_FAILURE_COUNT, level_max)
         level = self.window.congestion_level
         if self.is_congested and (candidates := self._list_candidates(now_s)):
             level += _OVERDUE_LEVEL * self._compute_deadline(candidates[0], now_s).is_overdue
@@ -307,7 +326,8 @@ class SlotClient:
         """Send the packets that fit the slot at `slot_s`, and request a grant for the others."""
         start_s, self.slot_s = self.slot_s, math.inf
         is_granted = self._grant_bytes is not None
-        limit_bytes = self.window.payload_bytes if self._grant_bytes is None else self._grant_bytes
+        is_in_gap = not is_granted and start_s == self.window.gap_s
+        limit_bytes = self._grant_bytes or self.window.payload_bytes * (not (is_granted or is_in_gap))
         inquiry_age_s = 0
         if self._inquiry_since_s < math.inf:
             inquiry_age_s = min(math.ceil(now_s - self._inquiry_since_s) + 1, _INQUIRY_AGE_MAX_S)
@@ -344,7 +364,7 @@ class SlotClient:
         header = self._add_request(header, omitted, free_bytes, now_s)
         frame = Frame(self._context.own_address, [item.hop for item in selected], header=header)
         data, frame_id = self._transceiver.seal_frame(frame, now_s), create_slot_id(frame.sender, header)
-        self._modem.send_frame(data, now_s)
+        self._modem.send_frame(data, now_s, senses_carrier=is_in_gap)
         self._link.record_attempts(
             [item.entry for item in selected], frame_id, lambda _: now_s + _ACK_TIMEOUT_S, now_s
         )
@@ -352,7 +372,7 @@ class SlotClient:
             received_s = now_s + self._timing.get_airtime_s(len(data)) + self._timing.turnaround_s
             self._sent_frames.append(_SentFrame(frame_id, received_s, header))
         self._request = None
-        if header.is_emergency and not (is_granted or selected):
+        if header.is_emergency and not (is_granted or selected or is_in_gap):
             self._schedule_copy(start_s)
         return data
 
@@ -362,3 +382,5 @@ class SlotClient:
         start_s += window.slot_s * self._context.random.randint(1, 2)
         if self._copy_count < _EMERGENCY_COPY_COUNT and start_s + window.slot_s / 2 < window.end_s:
             self.slot_s = start_s
+        else:
+            self.slot_s = window.gap_s

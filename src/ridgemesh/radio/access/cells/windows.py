@@ -37,6 +37,7 @@ WINDOW_MIN_S = 1.1  # Of random access.
 
 _WINDOW_S = 3.1  # From the start of a cell frame. A shorter one costs more headers, and a longer one delay.
 _IDLE_WINDOW_S = 5.0
+_WINDOW_JITTER_S = 0.6
 _REMAINDER_MIN_S = WINDOW_MIN_S + 0.6  # A shorter rest of the available time joins the window.
 _RESERVED_SHARE_MAX = 0.5  # Of the available time, for the random access slots that are due.
 _ACCESS_DEBT_MAX_S = 20.0  # Slots are due for the arrivals of at most this time.
@@ -60,6 +61,7 @@ _BUSY_WEAK_MARGIN_DB = 4.0  # Above `_HIGH_UTILIZATION`.
 _CONFIRMED_ATTEMPT_COUNT = 3  # Of a proof. Then its handheld has probably left.
 _STAMP_ERROR_S = 0.2
 _PROMPT_ATTEMPT_COUNT = 2  # After these, a teammate's packet also goes to the root.
+_RETRY_DELAY_STEP_S = 4.0  # For each further attempt.
 _ATTEMPT_COUNT_MAX = 6  # Of a message at a root, which then retains it.
 _TURNED_FLAG = REPEATED_FLAG  # The link layer uses it only for upward packets.
 
@@ -76,6 +78,13 @@ def measure_packet_wait_s(entries: list[QueueEntry], now_s: float) -> float:
     return max((compute_age_s(e.queued_stamp, now_s) for e in entries if not e.attempt_count), default=0.0)
 
 
+def _omit_silent_handhelds(entries: list[QueueEntry]) -> list[QueueEntry]:
+    """Return `entries` with only one routine packet for each handheld that has stopped answering."""
+    routine = [entry for entry in entries if needs_ack(entry) and not entry.is_emergency]
+    probes = {e.next_hop: e for e in reversed(routine) if e.attempt_count >= _PROMPT_ATTEMPT_COUNT}
+    return [entry for entry in entries if entry not in routine or probes.get(entry.next_hop, entry) == entry]
+
+
 class CellServer:
     """The last cell frame was written at `sent_s`, and its window ends at `window_end_s`."""
 
@@ -89,6 +98,10 @@ class CellServer:
         self._sequence = 0
         self.sent_s = self.grants_end_s = self.window_end_s = -math.inf
         self._access_served_s = -math.inf  # Random access has had the slots for the arrivals until then.
+
+    @property
+    def _is_busy(self) -> bool:
+        return self._station.load.utilization > _HIGH_UTILIZATION
 
     def measure_wait_s(self, entries: list[QueueEntry], now_s: float) -> float:
         """Return how long the oldest request, or the oldest of `entries`, has waited for its first turn."""
@@ -149,9 +162,10 @@ class CellServer:
         )
         budget_type = AlignedBudget if is_aligned else FrameBudget
         budget = budget_type(timing, size_bytes, limit_s - now_s - timing.turnaround_s)
-        candidates = station.list_candidates([e for e in entries if not self._is_held(e, now_s)], now_s)
+        due_entries = [e for e in _omit_silent_handhelds(entries) if not self._is_held(e, now_s)]
+        candidates = station.list_candidates(due_entries, now_s)
         selected = self._fill_budget(budget, candidates, is_full, reserved_s, now_s)
-        acks += self._requests.record_grants(budget.requesters, now_s)
+        acks += self._requests.record_grants(budget.requesters, self._is_busy, now_s)
         omitted = [item.entry for item in candidates if item not in selected]
         station.load.record_wait(min(self.measure_wait_s(omitted, now_s), _WAIT_MAX_S), now_s)
         payload_bytes = measure_bytes(selected) - (len(selected) == 1)
@@ -173,7 +187,13 @@ class CellServer:
         return data, beacon is not None
 
     def _is_held(self, entry: QueueEntry, now_s: float) -> bool:
-        """A root with a backlog lets an aggregate proof collect more shares, which then cost less."""
+        """The attempts of a packet spread over more time than a handheld's fade or search takes.
+
+        A root with a backlog lets an aggregate proof collect more shares, which then cost less.
+        """
+        if needs_ack(entry) and entry.attempt_count and not entry.is_emergency:
+            delay_s = _RETRY_DELAY_STEP_S * (entry.attempt_count - _PROMPT_ATTEMPT_COUNT)
+            return compute_age_s(entry.sent_stamp, now_s) < delay_s
         return (
             self._station.load.wait_s > _HOLD_WAIT_S
             and self._station.router.has_own_uplink
@@ -215,7 +235,7 @@ class CellServer:
         """A packet that needs a confirmation brings a grant, whose use confirms it."""
         entry, packet = candidate.entry, candidate.hop.packet
         if needs_ack(entry):
-            grant_bytes = estimate_answer_bytes(packet, entry.attempt_count)
+            grant_bytes = estimate_answer_bytes(packet, entry.attempt_count, self._is_busy)
             return budget.add_item(candidate.size_bytes, [entry.destination], grant_bytes)
         recipients = [] if entry.destination == NEARBY_ADDRESS else list_recipients(packet)
         handhelds = [
@@ -243,12 +263,15 @@ class CellServer:
         timing, load = self._station.timing, self._station.load
         start_s = now_s + timing.get_airtime_s(size_bytes) + timing.turnaround_s + budget.granted_s
         payload_bytes = SLOT_PAYLOAD_BYTES[-1]
-        if is_full or load.utilization > _HIGH_UTILIZATION or load.get_congestion_level(now_s) > _HIGH_LEVEL:
+        if is_full or self._is_busy or load.get_congestion_level(now_s) > _HIGH_LEVEL:
             payload_bytes = SLOT_PAYLOAD_BYTES[0]
         elif load.utilization > _MEDIUM_UTILIZATION:
             payload_bytes = SLOT_PAYLOAD_BYTES[1]
         access_s = max(due_slot_count * timing.compute_slot_s(payload_bytes), WINDOW_MIN_S)
-        end_s = max(now_s + (_IDLE_WINDOW_S if is_long else _WINDOW_S), start_s + access_s)
+        # With equal windows, the frames of two relays that have collided once would do so again and again.
+        window_s = _IDLE_WINDOW_S if is_long else _WINDOW_S
+        window_s += self._station.context.random.uniform(-_WINDOW_JITTER_S, _WINDOW_JITTER_S)
+        end_s = max(now_s + window_s, start_s + access_s)
         end_s = limit_s if limit_s - end_s < _REMAINDER_MIN_S else end_s
         while (index := SLOT_PAYLOAD_BYTES.index(payload_bytes)) and (
             due_slot_count * timing.compute_slot_s(payload_bytes) > _LARGE_SLOT_MARGIN * (end_s - start_s)
@@ -282,7 +305,7 @@ class CellServer:
                     if not ((weak := self._weak_handhelds.get_record(handheld)) and weak.owes_confirmation):
                         link.feedback.add_indication(handheld, keeps_acks=True)
         link.record_attempts(
-            [self._mark_turned_entry(item.entry) for item in selected],
+            [self._prepare_attempt(item.entry) for item in selected],
             (header.sequence % SLOT_SEQUENCE_MODULUS).to_bytes(),
             lambda _: grants_end_s + timing.latency_max_s,
             now_s,
@@ -295,8 +318,13 @@ class CellServer:
         activity_s[Activity.ACCESS_SLOTS] += access_s
         station.load.record_work(airtime_s - timing.get_airtime_s(CELL_HEADER_BYTES) + granted_s, now_s)
 
-    def _mark_turned_entry(self, entry: QueueEntry) -> QueueEntry:
-        """A packet that has turned at this relay was queued without the id of a frame."""
+    def _prepare_attempt(self, entry: QueueEntry) -> QueueEntry:
+        """A packet that has turned at this relay was queued without the id of a frame.
+
+        A proof's count stays below the link layer's limits, because only its handheld causes more attempts.
+        """
+        if not needs_ack(entry):
+            entry = entry._replace(attempt_count=min(entry.attempt_count, _CONFIRMED_ATTEMPT_COUNT - 1))
         router = self._station.router
         is_turned = not entry.frame_ids and router.parent and self._station.context.is_handheld(entry.source)
         return entry._replace(flags=entry.flags | _TURNED_FLAG) if is_turned else entry
@@ -312,6 +340,7 @@ class CellServer:
                 e for e in station.list_sent_entries(handheld) if e.frame_ids == header.sequence.to_bytes()
             ]
             link.settle_entries(entries, [], handheld, now_s)
+            self._resume_attempts(handheld, now_s)
         if header.inquiry_age_s:
             link.repeat_proofs(handheld, header.inquiry_age_s, now_s)
         is_accepted = station.accept_hops(frame, now_s)
@@ -319,12 +348,22 @@ class CellServer:
             link.feedback.add_ack(handheld, frame.frame_id, math.inf, now_s)
         self._requests.receive_slot(frame, header, now_s)
 
+    def _resume_attempts(self, handheld: int, now_s: float) -> None:
+        """Restart the attempts of the unanswered packets for `handheld`, which is in range again."""
+        link = self._station.link
+        for entry in link.queue.list_entries():
+            is_paused = entry.state == EntryState.WAITING or entry.is_retained_message
+            is_last_hop = entry.next_hop == entry.destination == handheld
+            if is_paused and is_last_hop and needs_ack(entry) and entry.attempt_count > 1:
+                link.queue.store_entry(entry._replace(state=EntryState.WAITING, due_s=now_s, attempt_count=1))
+                link.update_timers(now_s)
+
     def _record_margin(self, handheld: int, header: SlotHeader, margin_db: float | None) -> None:
         """This also takes the confirmation that `handheld` owes."""
         was_weak = self._weak_handhelds.get_record(handheld) is not None
         self._weak_handhelds.remove_record(handheld)
         limit_db = _STRONG_MARGIN_DB if was_weak else _WEAK_MARGIN_DB
-        if self._station.load.utilization > _HIGH_UTILIZATION:
+        if self._is_busy:
             limit_db = _BUSY_WEAK_MARGIN_DB
         if header.inquiry_age_s or (margin_db is not None and margin_db < limit_db):
             self._weak_handhelds.put_record(_WeakHandheld(handheld))
