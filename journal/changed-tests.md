@@ -348,7 +348,7 @@ Their author lists these. Another model read the changes up to d38ca3bc, and fou
 
 | Test | Change |
 | --- | --- |
-| `console/test_conversations.py`: `names_the_coordinator_that_signed` | Under load, it clicked before the recipient's page had the message, and so opened the private conversation. It now waits for the row's preview. No assertion was removed. |
+| `console/test_conversations.py`: `names_the_coordinator_that_signed` | Under load, it clicked before the recipient's page had the message, and so opened the private conversation. It now waits for the row's preview. No assertion was removed, and another model has read it. |
 | `incident/search/test_coverage.py`: `interrupted_measurement` | The meter now stops between batches, so the test sets the batch size to 1. |
 | `incident/search/test_requests.py`: `long_briefing` | It calls the new function for the briefing's photo. |
 | The simulated tests of tracks, shapes, people and photos | They hid their messages from the promise checker, and now end with its check. |

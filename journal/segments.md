@@ -44,6 +44,9 @@ Simulated beside 600 tracks and 1,500 texts an hour on one frequency, seeds 4001
 
 At that time, the checker of P5 took waiting parts for dropped ones. A gateway's status now lists them.
 
+At 97f1ab37, on the unseen seeds 6801 to 6805 and with no violation, ten photos cost 0.4, 5.1, -0.2, 1.4 and 0.4 points. The two that miss the target had only 97.2% and 94.4% on time without photos.
+Pausing after each part, for four times its time to proof beyond 40 s, brought seed 6802 from 5.1 to 3.3 points but moved 29 parts instead of 50. It was not kept.
+
 ## Import
 
 The `variants` tool wrote 88 variants of the three sample files, and none was silently misread, except that a joiner inside an emoji becomes a space. The rejected ones are invalid JSON or coordinates, and an empty file, whose message now says so.

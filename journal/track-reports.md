@@ -58,6 +58,8 @@ These are prototypes that were not kept, at 1be90428 with tuning seed 1101, one 
 Phases alone gain nothing, because a relay forwards each report at once. Holding saves 6% of the headers' airtime. The bound sends only the newest fix and loses tracks, so no design with a frame for each report sends less, and its texts still miss 99%.
 The 7,400 reports an hour are too many frames for this channel access, whatever they hold. The study's other two parts, lower power and held proofs, are not built. The default stays: texts first.
 
+At 97f1ab37, on the unseen seeds 6801 to 6805, that default kept 47 to 54% of positions fresh, with 99.6, 97.2, 99.8, 94.4 and 99.4% of texts on time. So even it misses the texts' target in some districts.
+
 ## The map
 
 An open map fetched every position, member and team after each message. With 6,000 members and 11 messages a second, that took 41% of a core.
