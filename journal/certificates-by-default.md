@@ -74,4 +74,32 @@ Simulated: three routers, 18 handhelds that each start with an SOS after a key r
 | The grant ends the backoff of solicitations, and the offer | 85 s | 5 of 54 |
 | Control, seed 1: no key was replaced | 68 s | 0 of 18 |
 
-Most of the rest is the search for the cell, which the SOS's own broadcasts on every frequency interrupt. With custody on, the control took 105 s at 508d9f05.
+Most of the rest is the search for the cell, which the SOS's own broadcasts on every frequency interrupt. With custody on, the control took 105 s at 508d9f05, which was fixed afterward.
+
+## The targets
+
+Simulated at 39e19fde with `benchmarks/admission.py`, on seeds that tuned nothing: 40 routers, 600 handhelds at 4,000 messages an hour, and 200 volunteers within 20 minutes. Each row is one run, and none had a violation.
+An exchange is the volunteer's text and the answer of `command`, from finding a relay. `founders` is the control without certificates.
+
+| Frequencies, seed | Volunteers | Others on time | Exchanges within 60 s | Revocation at the last router |
+| --- | --- | --- | --- | --- |
+| 8, 6603 | absent | 100.0% | | |
+| | founders | 99.6% | 176 | |
+| | published, `--revoke` | 99.8% | 178 | 109 s |
+| 8, 6606 | published, `--revoke` | 100.0% | 178 | 128 s |
+| 8, 6605, 1,400 handhelds | published, `--revoke` | 99.5% | 177 | 233 s |
+| 1, 6603 | absent | 100.0% | | |
+| | founders | 98.4% | 178 | |
+| | published | 98.3% | 188 | |
+| | published, `--revoke` | 93.3% | 178 | 157 s |
+| 1, 6606 | absent | 99.7% | | |
+| | founders | 87.7% | 159 | |
+| | published | 90.6% | 169 | |
+| | published, `--revoke` | 87.7% | 156 | 179 s |
+
+The control misses the 60 s and, on one frequency, the one point as well, so what remains is the radio's capacity and the time to join a cell. On one frequency, a few volunteers had no proof when the run ended, and a revocation cost 3 to 5 points more.
+With `absent --history --seed 6604`, the SOS of a returning handheld was shown within 120 s for 20 of 20 on one frequency (the last after 82 s), and for 16 of 20 on eight (216 s).
+
+Earlier, at 683ced13, seed 6601 gave 98.9% and 160 exchanges on eight frequencies, with two gateways over P3's count of items, and 68.0% on one, where 75.8% were on time without volunteers. Seed 6602 gave 18 and 11 of 20 returning handhelds.
+
+Coverage-guided fuzzing at 12aaebc2 found nothing in 100,371 signed records and 125,374 messages, 240 s each.

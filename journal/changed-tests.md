@@ -335,6 +335,7 @@ Their author lists these. Another model read the changes up to d38ca3bc, and fou
 | **`test_issuer.py`: `first_statement_brings_a_node…`, now `valid_only_for_the_last_serial_roster`** | The statement no longer restates serial changes. `upgrade/test_serial_update.py` tests the catching up. |
 | **`console/test_warnings.py`: `expired_guest`** | The text says that its SOS is received. |
 | **`node/certificates/test_admission.py`: `sos_of_an_unknown_member`** | With new draws, the one broadcast within the limit collided with a hidden gateway's beacon, as a founder's would. The old limits now apply with a link that is 15 dB stronger, and the old links have twice the time. |
+| `testbed/test_checker.py`: `loses_contacts` | The planted fault no longer holds the test's own roster in a closure, which counted as the gateway's memory. |
 | `upgrade/test_downgrade.py`: `takes_the_revocations` | The return has one more step, `district downgrade`. The assertions are unchanged. |
 | `test_large_updates.py`: `passes_an_early_key_on…` and `last_page_of_revocations` | One test with 16, 17 and 79 revocations: a relay takes and grants no key before the last page. |
 | `test_large_updates.py`: `key_overtakes_a_long_update`; `test_key_behind_roster.py`: `relay_with_an_older_roster` | They no longer assert that a node still lacks updates. |

@@ -52,7 +52,8 @@ def create_node_factory(kind, transform_messages):
 def drop_packets_for(simulation, gateway, address):
     decoder, roster = MemberChannelDecoder(simulation.district), simulation.district.roster
 
-    def get_final_destination(packet, decoder=decoder):  # A closure would count as the gateway's memory.
+    # A closure would count as the gateway's memory.
+    def get_final_destination(packet, decoder=decoder, roster=roster):
         inner = decoder.decode_packet(packet).member_packet
         return roster.get_member(inner.destination).address if inner else packet.destination
 
