@@ -353,3 +353,8 @@ Their author lists these. Another model read the changes up to d38ca3bc, and fou
 | `incident/search/test_coverage.py`: `interrupted_measurement` | The meter now stops between batches, so the test sets the batch size to 1. |
 | `incident/search/test_requests.py`: `long_briefing` | It calls the new function for the briefing's photo. |
 | The simulated tests of tracks, shapes, people and photos | They hid their messages from the promise checker, and now end with its check. |
+
+# The planted fault that drops a handheld's packets
+
+`drop_packets_for` in `tests/testbed/test_checker.py` kept the testbed's roster in a closure. That used to be the gateway's own roster, which P3 excludes. With certificates it is another object, so six tests got a false P3 violation.
+It is now a default argument, as the decoder beside it already was. No assertion, limit or seed changed.
