@@ -184,9 +184,7 @@ A third of it is the pairing that verifies each order's proof. Trusting the auth
 
 ## Remaining work
 
-1. `incident/` did not shrink to the 5,020 lines of 0.6.0. Without the features of the search it has about 6,100, of which 800 are the gateways' stores.
-2. A recovery of the database applies a forged end that had been rejected or undone. So does a thief's checkpoint that was read before its revocation.
-3. The store of a district with one coordinator fills up, and every proof then states a single copy. The console shows no warning for that.
-4. Writes to a store do not wait behind proofs, so up to 7 kB of them can precede one.
-5. The outcomes of one push could be verified in one pairing check, at about half the cost.
-6. Gateways that sync a real file under load, and a stock hub, have not been measured.
+[A later entry](command-cost.md) has the costs, overload and measurements since. These points remain:
+
+1. Writes to a store do not wait behind proofs, so up to 7 kB of them can precede one.
+2. Gateways that sync a real file under load, and a stock hub, have not been measured.
