@@ -3,6 +3,8 @@
 **Problem.** Three of 15 unseen districts carried 12,000 messages an hour. This entry asks how much of that is the steady-state protocol, and records its redesign.
 All figures are simulated with the radio model's modem, `--field --command`, eight frequencies, a given plan, two coordinators and almost no backbone load, unless stated.
 
+[A later entry](cell-deadlines.md) explains why the trees misled, and removes the longest periods.
+
 ## Method
 
 ```sh
