@@ -2,9 +2,10 @@
 
 **Problem.** Three slow tests [failed](late-backlog.md#three-slow-tests-that-fail): a dense district's idle share was 6.7% against 5%, it counted 599 of 600 handhelds as reachable, and seed 303 had 98.86% on time against 99%.
 
-**Decision.** Seven causes of needless frames are fixed, and the relays near a moved handheld page it. The dense district now has a margin of about a third. The capacity at 4,000/h has changed little, and every way of retrying sooner lost again.
+**Decision.** Seven causes of needless frames are fixed, and the relays near a moved handheld page it. The tested dense district has 3.4% and 600, seed 303 has 99.46%, and seed 307 has 99.95%.
+The aim of under 3% is missed, a gain at 4,000/h is not established, and every way of retrying sooner lost again.
 
-**Method.** Everything is simulated on one frequency with the default modem, one run for each figure. Each frame was parsed and classed, with its outcome at its next hop. *Before* is 1be90428, and *after* is f69ef688.
+**Method.** Everything is simulated on one frequency with the default modem, one run for each figure. Field districts have a light backbone load. Each frame was parsed and classed, with its outcome at its next hop. *Before* is 1be90428, and *after* is f69ef688.
 
 ## The dense district
 
@@ -28,10 +29,12 @@ Seed 1 sent 139 s of frames in its second half hour, of which its busiest relay 
 | Over 21 minutes | 3.6% | 3.2% | 3.5% | 3.8% |
 | **Over 24 minutes** | 3.0% | 3.4% | 3.3% | 3.6% |
 
+On the unseen seeds 6100, 6101 and 6102, at af92fe7c, the share is **5.5%**, 3.8% and 3.0%, with 600 reachable. On 6100, the last announces still took 17 frames and their forwarding after the first half hour.
+
 The changes were not measured apart, and the three windows do not differ beyond the noise. The second row relied on presigned announces, which the simulator's gateways lack.
 
 **No handheld was unreachable.** A gateway probes each path at a peer every 32 s, and counted it as unconfirmed for the 0.3 s of that probe. One gateway had probes in flight at both of the test's samples. Such a path now stays confirmed.
-The test takes each gateway's greater sample, so a handheld that changes its gateway between the two counts twice. One of the twelve runs above counted 601 for that reason.
+The test takes each gateway's greater sample, so a handheld that changes its gateway between the two counts twice. One of the twelve runs of the last three rows counted 601 for that reason.
 
 ## Late messages at 4,000/h
 
@@ -49,6 +52,14 @@ Messages to a handheld that had walked out of range were about an eighth of the 
 
 Each row after the first also has the changes for the dense district, except for the fade. Only the two paging changes of the last row were adopted: after three failed frames, a handheld was reached in a median of 68 s instead of 124 s.
 Both rows with one acknowledgement had more duplicates than the bytes that it saved.
+
+| Percent on time, on unseen seeds | 6100 | 6101 | 6102 | 6103 | 6104 | 6105 |
+| --- | --- | --- | --- | --- | --- | --- |
+| Before | 95.66 | 94.99 | 99.85 | 98.43 | 93.27 | 99.75 |
+| After, at af92fe7c | 98.44 | 95.96 | 99.65 | 99.27 | 93.27 | 99.70 |
+
+The paired difference is +0.7 points, with a standard error of 0.5. Seed 303 has 11 late messages where 20 are allowed. Its earlier runs had 10 to 24, so any change of the random draws can still fail it.
+Why one frequency was a point worse than d6b62f8c on seeds 5001-5015 remains unknown.
 
 **Commit 5ca4096b changed nothing.** On seed 303, it sends the same frames at the same times as 6ea87769 and e00e70a8. The first difference is in 0273e3f5, the backlog, at 2,854 s, in the time of one handheld's message.
 Which of its lines causes that was not isolated. The remaining 15 minutes then have other draws, and six more late messages are within their noise.

@@ -34,6 +34,8 @@ Their requests were lost, and they had no uplink for 330 s. With the gateway off
 With that and [the backlog's waits](../late-backlog.md), seeds 3004 and 3005 have 43% and 60% on time, against 56% and 71% with the gateway off (one run each, of 20 minutes). That is still 11 to 13 points short.
 In the first five minutes, before the silence is evidence, they have 26% and 58% against 45% and 100%, and the overloaded neighbors drain that backlog slowly.
 
+At af92fe7c, on the unseen seeds 6110 and 6111 with `--duration 1200`, 99.0% and 94.6% were on time, against 99.0% and 100% with the gateway off. Neither district is overloaded by that loss, so this does not show that the hard case has improved.
+
 **Test.** `tests/radio/test_estimator.py`.
 
 **Still open.** A gateway that boots with a failed receiver, or still hears its nearest handhelds, keeps its cost, so each handheld loses a frame or two there. One that still hears a relay is neither flagged nor named. One without a relay in range cannot be named.
