@@ -81,6 +81,8 @@ To bound the gain, the simulator ranked the gateway nearest the handhelds' centr
 | The generator's first gateway | 85% | 81% | 31% | 38% | 88% | 38% | 86% | 64% |
 | The central one | the same | 83% | 92% | 70% | 83% | 73% | 89% | 82% |
 
+At af92fe7c, the unseen seeds 6110 and 6111 had 69% and 73% with the generator's first gateway, and no loop or false uplink.
+
 A central root removes the worst cases, but misses the target of 90%. Addresses follow the roster's order, so the guide says to list a central gateway first.
 Nodes know no positions, so electing one would need a second election once a root knows its tree. That was not built.
 
