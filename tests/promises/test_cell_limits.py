@@ -1,0 +1,56 @@
+"""The open limits of scheduled cells, each in a district that is small enough to be quick."""
+
+from dataclasses import replace
+
+import pytest
+from support.simulation import create_chain, create_simulation
+
+from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
+from ridgemesh.node.planning.messages import PlanOrder, encode_order
+from ridgemesh.radio.access.cells.plan import Appointment, RelayPlan
+from ridgemesh.testbed.scenario.generator import GeneratorOptions, generate_scenario
+from ridgemesh.testbed.scenario.model import parse_scenario
+from ridgemesh.testbed.sim.simulator import Simulator
+
+OPTIONS = GeneratorOptions(
+    seed=1103, coordinators=2, outsiders=4, field=True, command=True, frequencies=8, duration=150, drain=125
+)
+
+
+def expect_failure(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+def measure_on_time_share(**options):
+    document = generate_scenario(replace(OPTIONS, **options))
+    document["backbone"] = document["backbone"] | {"destinations": 200, "announces_per_s": 1}
+    document["events"] = [event for event in document["events"] if event["type"] != "announce_burst"]
+    return Simulator(parse_scenario(document)).run_scenario()["on_time_share"]
+
+
+@pytest.mark.slow
+@expect_failure("one half-duplex gateway carries about 3,000 messages an hour")
+def test_crowd_behind_one_gateway_is_on_time():
+    options = {"relays": 3, "gateways": 1, "handhelds": 90, "crowd": "area"}
+    assert measure_on_time_share(load=4500, warmup=600, **options) >= 0.97
+
+
+@pytest.mark.slow
+@expect_failure("the backlog from the overloaded channel drains slowly")
+def test_dense_district_is_on_time_soon_after_its_load_starts():
+    options = {"relays": 20, "gateways": 6, "handhelds": 200, "dense": True, "frequencies": 16}
+    assert measure_on_time_share(load=6000, warmup=300, **options) >= 0.97
+
+
+@expect_failure("only the district key authenticates an order on the radio")
+def test_relay_refuses_a_share_that_its_parent_has_forged():
+    links = create_chain("gateway0", "relay0", "relay1", "handheld0")
+    district = create_simulation(links=links, coordinator_count=0, radio={"frequency_count": 8})
+    forger, victim = district.relays
+    parent, address = (district.district.short_addresses[node.name] for node in district.relays)
+    share = RelayPlan(7, 9000, 1, 12, parent, 2, Appointment(address, 3, 6))
+    order = encode_order(PlanOrder(victim.node.radio.clock.timebase_id, share))
+    forger.node.radio.send_packet(Packet(PacketKind.PLAN, UPLINK_ADDRESS, address, order), forger.host.now_s)
+    forger.host.schedule_timer()
+    district.advance_time(60)
+    assert victim.node.radio.plan is None
