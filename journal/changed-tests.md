@@ -308,7 +308,7 @@ Their author lists these. Another model read the changes up to d38ca3bc, and fou
 | `test_restore.py`, `test_retries.py`, `test_composing.py` | They name the former default expiry, or expect the new one. | Yes |
 | The checker, P4 and P5 | It traces bundles and certificates, and counts `link_closed`. | Yes, at 167f001f. No existing packet kind gained an excuse. |
 | `node/memory.py` | It follows base classes, and omits two new ports like the others. | Yes |
-| `test_over_the_air.py`, `test_supervisor.py` | Frequencies must differ only within two hops. The rest follows standby plans and the new reports. | No |
+| `test_over_the_air.py`, `test_supervisor.py` | Frequencies must differ only within two hops. The rest follows standby plans and the new reports. | Yes. Acceptable, and weaker in two places: gateways three hops apart may share a frequency, which nothing promises otherwise, and a displaced relay gets 150 s instead of 60 s for its share, because a link is now barred only after two departures. |
 | `test_frame.py`, `test_cell_headers.py`, `test_wire.py`, `test_modems.py`, `test_sx126x.py`, `test_degrees_and_minutes.py` | They follow the new formats, the longer latency, and a coordinate form that is now accepted. | No |
 | `RADIO_STATE_BYTES_MIN` | 10,688 instead of 10,960, with the owners' table counted separately | No |
 | `console/test_warnings.py`: `sos_without_an_uplink` | The banner may end with "It is carried by Near.", which is true once the neighbor has a copy. | Yes |
@@ -358,3 +358,11 @@ Their author lists these. Another model read the changes up to d38ca3bc, and fou
 
 `drop_packets_for` in `tests/testbed/test_checker.py` kept the testbed's roster in a closure. That used to be the gateway's own roster, which P3 excludes. With certificates it is another object, so six tests got a false P3 violation.
 It is now a default argument, as the decoder beside it already was. No assertion, limit or seed changed.
+
+# Tests that changed with the planning from measured traffic
+
+| Test | Change | Read by another model |
+| --- | --- | --- |
+| `test_supervisor.py`: `measured_utilization` | The other link has 3.5 dB instead of 4. The new cost takes a 4 dB link from the counts alone, so the test's precondition failed. Its assertions are unchanged. | No |
+| `test_planner.py`: `without_a_root` | The empty plan has one more empty field. | No |
+| `test_cell_scheduling.py`: `probe_replaces_the_timeout` | It could drop a poll that was already on the air, and then not find it. Its assertions are unchanged. | Yes |

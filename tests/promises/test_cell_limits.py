@@ -10,6 +10,7 @@ from ridgemesh.node.planning.messages import PlanOrder, encode_order
 from ridgemesh.radio.access.cells.plan import Appointment, RelayPlan
 from ridgemesh.testbed.scenario.generator import GeneratorOptions, generate_scenario
 from ridgemesh.testbed.scenario.model import parse_scenario
+from ridgemesh.testbed.scenario.uplinks import list_names
 from ridgemesh.testbed.sim.simulator import Simulator
 
 OPTIONS = GeneratorOptions(
@@ -21,10 +22,13 @@ def expect_failure(reason):
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
-def measure_on_time_share(**options):
+def measure_on_time_share(crashes_gateway=False, **options):
     document = generate_scenario(replace(OPTIONS, **options))
     document["backbone"] = document["backbone"] | {"destinations": 200, "announces_per_s": 1}
     document["events"] = [event for event in document["events"] if event["type"] != "announce_burst"]
+    if crashes_gateway:
+        crash = {"type": "crash", "node": list_names(document, "gateway")[0], "disk": "keep"}
+        document["events"].append(crash | {"at_s": options["warmup"] - 100, "duration_s": 10_000})
     return Simulator(parse_scenario(document)).run_scenario()["on_time_share"]
 
 
@@ -40,6 +44,13 @@ def test_crowd_behind_one_gateway_is_on_time():
 def test_dense_district_is_on_time_soon_after_its_load_starts():
     options = {"relays": 20, "gateways": 6, "handhelds": 200, "dense": True, "frequencies": 16}
     assert measure_on_time_share(load=6000, warmup=300, **options) >= 0.97
+
+
+@pytest.mark.slow
+@expect_failure("the remaining tree is saturated, and every message in it is late")
+def test_messages_are_on_time_after_the_death_of_a_busy_gateway():
+    options = {"relays": 6, "gateways": 2, "handhelds": 90}
+    assert measure_on_time_share(crashes_gateway=True, load=3000, warmup=700, **options) >= 0.97
 
 
 @expect_failure("only the district key authenticates an order on the radio")
