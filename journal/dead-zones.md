@@ -43,7 +43,7 @@ Quarter district, seed 3001, 10,000/h on eight frequencies. Each row is one run,
 
 I had guessed that a cell's frequency would be idle half of the time at the rim. It is not: the rim hears its relay, the slots and other cells, and the canyon can sense none of them.
 
-## Why it is off
+## Why it was off
 
 It was on by default from dfd1668f, after the test suite and districts without dead zones or overload had passed. Larger runs then showed the following.
 
@@ -59,7 +59,7 @@ My mistake was to take "no route" for "no relay in range". A handheld that loses
 
 A handheld that has heard a usable cell within 240 s now neither probes nor visits a side frequency, unless it has an emergency. **That did not cure the cold start:** seed 5010 still had 71% on time after 20 minutes, and 558 of 600 handhelds in cells, though it broke no promise. A handheld that has not yet heard any cell still probes after 60 s, which is the next suspect.
 
-At 1%, one gateway spent its airtime on five transmissions of one proof of 103 bytes, while an admitted reply waited for 600 s. Custody stays off under a duty cycle below 10% even with the switch.
+At 1%, one gateway spent its airtime on five transmissions of one proof of 103 bytes, while an admitted reply waited for 600 s.
 
 ## Congestion around busy gateways
 
@@ -100,19 +100,59 @@ Quarter districts on one frequency, on time without and with custody, before the
 | 1,500/h | 4001-4004 | 100 and 99.9%; 99.0 and 99.1%; 100 and 100%; 98.1 and 98.5% |
 | 2,300/h | 4005-4008 | 65.6 and 65.3%; 72.2 and 71.7%; 98.3 and 98.3%; 41.7 and 39.0% |
 
+## On by default
+
+The runs below have one announce a second on the backbone.
+
+**The collapse had three causes,** which a trace of each custody frame in the cold start of seed 5010 showed. A handheld without the mesh time verifies no cell, so it counted as isolated beside a relay at 17 dB.
+Once it had an upstream, its visits displaced its search, for over 400 s. And a holder repeated a bundle every 8 s, for 25 minutes, to a member that had long joined a cell.
+
+| Cold start at 10,000/h, seed 5010 | On time from 20 minutes | Airtime between handhelds in 300 s |
+| --- | --- | --- |
+| Before | 67 to 71% | Up to 495 s in 120 s |
+| Any relay's frame, even unverified, postpones isolation; a token bucket | 91.5% | 228 to 322 s |
+| A search step after every visit, every second one on the upstream's cell; growing backoff for a departed member; carriers do not probe beside a relay | 98.9% | 13 to 147 s |
+| Without custody, at that commit | 99.5% | |
+| a5ab06a2 | 99.1% | |
+
+Changes in one row ran together, so their separate gains are unknown.
+
+| Problem | Cause | Rule now |
+| --- | --- | --- |
+| A dropped proof (P5) | The gateway counted a refusal by its radio queue as an attempt. | It repeats the first transmission every 10 s until the queue takes it. |
+| 16 frames between handhelds for each message (4011) | The rim waited up to 25 s for the channel, while its dependents timed out after 6 s, registered again and took detours through each other. | The rim marks its packets as congested. Detours start at the third attempt. A bundle renews a registration, and live proofs have no receipts on the mesh. |
+| Most late messages in a tree with five canyons | A proof had one transmission on its last hop, and its loss cost 150 s. | It is acknowledged. Through two handhelds, 60 of 67 on time became 65. |
+| 29% through one handheld in cells (3001, quarter) | Probably one upload in flight, and my first limit of 10% airtime | Five in flight and 20% gave 93%, with the changes above. At 1.4 times the load, 35% and fewer probes raised 58 and 59% to 66 and 67%. |
+| An SOS at a boot took 105 s instead of 68 s beside a working cell. | Its probes interrupted the first search. | It waits for one search. The times now equal those without custody. |
+| P5 at a duty cycle of 1% (6001) | A relay without airtime was silent, so five carriers uploaded one SOS every 30 s. | Ten minutes of silence, two carriers, and no routine bundles. That run now has no custody frame. |
+| A carrier needed over 60 s. | It had no reason to solicit a beacon. | It solicits and searches while it holds an SOS. On one frequency, 15 of 16 in time became 16. In cells, 3 of 8 stayed 3. |
+
+An idle handheld that decodes no relay still probes every four minutes. Otherwise no order would find a silent team.
+
+## Results
+
+Full districts, on seeds that tuned nothing. `canyons-cells` has 900 measured seconds. One run of `return` broke P5.
+
+| Case | Seeds, commit | Result | Target |
+| --- | --- | --- | --- |
+| `canyons` | 6501-6503, 1834f915 | In 120 s: 100, 99.3 and 99.3% through one; 99.2, 98.1 and 98.1% through two; 60 of 60 SOS | Met |
+| `canyons-cells` | 6503-6505, a5ab06a2 | 65, 75 and 55% through one in 120 s; 82, 71 and 72% through two in 240 s; 60 of 60 SOS in 240 s | **Missed** |
+| `carriers` | 6501, 1834f915 | 10 of 10 SOS, the slowest after 17 s; 40 of 40 texts in 300 s | Met |
+| `carriers` | 6506, a5ab06a2 | 10 of 10 SOS, the slowest after 34 s; 29 of 40 texts in 300 s | **Missed** for texts, not traced |
+| `carriers-cells` | 6503, a5ab06a2 | 7 of 10 SOS in 60 s, the slowest after 108 s; 34 of 40 texts in 300 s | **Missed** |
+| `disjoint-shifts` | 6501, 1834f915 | 20 of 20 proven | Met |
+| `return` | 6501, 1834f915 | 10 of 10 SOS, 120 of 120 texts and 1,044 of 1,080 fixes within 55 minutes, with medians of 24, 268 and 1,728 s. 6% of the other messages were late. | Fixes were still pending. |
+| `return`, 45 minutes longer | 6501, a5ab06a2 | All 1,210 proven, with medians of 21, 265 and 1,820 s. 9% of the other messages were late. **A gateway did not transmit one bundle's proof within 600 s (P5).** | Nothing lost |
+| No dead zone, 4,000/h | 6502 | 99.9% on time, and 99.5% without custody | Met |
+| No dead zone, overloaded at 7,000/h | 6500, before 3232923b | 73.5% with and without | Met |
+| No dead zone, cells at 10,000/h | 6502 | 99.6%, with the same median and count as without | Met |
+| 30 handhelds without a route | The test's | 17.6% of the channel | Under 22% |
+
 ## Open
 
-Before it can be the default:
-
-- A gateway can drop the proof of a bundle in an overload (P5). A guess: a refused transmission counts as an attempt, and only two fall within 600 s.
-- Repeat each run under [Why it is off](#why-it-is-off), and measure capacity in cells.
-- The gateway's admission must count bundles under a duty cycle.
-- Send positions from a canyon as track reports, which share one proof.
-- Two tests of `tests/console/test_warnings.py` expect a banner without "It is carried by". The stability, full-district, cluster and interoperability suites have not all passed with the switch on.
-
-Limits:
-
-- LXMF messages, and envelopes over 535 bytes, are not bundled.
-- A carried message counts as contact, so the console shows its team as just heard, beside "Out of range; met by".
-- Carried texts of a sender that was wiped skip the recovery of their order.
-- A coordinator that starts late learns the reaches only at the next registration, within ten minutes.
+- **The P5 violation in `return` was not traced.** Guesses: the radio queue refused the proof for ten minutes, or it refused the single transmission of a gateway whose store was full.
+- **Canyon teams cost others.** In `canyons` on the tuned seed 4011, 56% pass through one handheld in time, 19 of 20 SOS, and 40 of 533 other messages are late. That is no clear gain over the 62 of 1,077 above.
+  In `canyons-cells`, 34, 11 and 193 of about 2,000 others were late. Seed 6505 had 3 without custody, which then carries none of the canyons' fifth of the load.
+- **In cells, the rim alternates** between its cell and the side frequency. At 1.4 times the load, a message spent a mean of 16 s to the rim, 30 s up, 17 s down and 23 s back, and one busy member saturates a middle handheld.
+- Both would gain most from fewer proofs of 103 bytes: positions from a canyon could share one, as track reports do.
+- [Known issues](../docs/known-issues.md#dead-zones) has the limits.
