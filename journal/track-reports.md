@@ -74,7 +74,7 @@ The node indexes tracks only once a console has been opened, so that a coordinat
 | The page fetches tracks while it loads, and the next page while it draws. | 0.9 s | 0.8 s |
 | Coverage reads 20 chunks at a time, and its samples are sorted into bands. | 7.0 s for 150 segments | 1.1 s |
 
-These are real processes and Chromium, on a machine whose other cores were busy.
+These are real processes and Chromium, at a load of about 25 to 40 on 32 cores. The page needs a free core: at a load of 38 to 54, the screens' medians were 0.5 to 1.4 s, and at 85 they were 1.1 to 2.7 s. No idle machine was measured.
 
 ## What went wrong
 
