@@ -275,7 +275,8 @@ class SlotClient:
             key=lambda item: (
                 item.rank[0],
                 item.entry.kind != PacketKind.PROOF,
-                self._compute_deadline(item, now_s).is_overdue,
+                # A bulk packet that is due has had its wait, and would otherwise never pass a backlog.
+                self._compute_deadline(item, now_s).is_overdue and not item.entry.is_bulk,
                 item.entry,
             ),
         )
