@@ -60,8 +60,8 @@ Seeds from 6441 tuned nothing. Unless stated, these ran before the scheduler had
 | `--dense`, 16 frequencies, 6,000/h, 1,800 s of warm-up | 99 | 6441: 98.6; 6442: 98.7; 6443: 99.4 |
 | `--crowd area` at 10,000/h | 99 | 1102: 36 (29 before); 4201: 85 |
 | A cold start at 10,000/h, from 20 minutes on | 97 | 6444: 99.8; 6445: 92.1; 5010: 98.7; 4107: 72.4 with deadlines (76.0 before) |
-| `--faults` at 10,000/h | 97 | 6446: 95.4; 6447: 96.6; 4104: 97.9; 4105: 91.9 (86.1 before) |
-| The busiest gateway dies: its handhelds' early messages within 300 s | 97 | 6448: 29; 5002: 44; 5005: 87. These include handhelds without another route. |
+| `--faults` at 10,000/h | 97 | 6446: 95.4; 6447: 96.6; 4104: 97.9; 4105: 95.6 with deadlines (86.1 before) |
+| The busiest gateway dies: its handhelds' early messages within 300 s | 97 | 6448: 29; 5002: 44; 5005: 87. With deadlines, 6449: 81; 4111: 86. These include handhelds without another route. |
 | All uplinks are lost in cells at 3,000/h: texts between teams | 90 | 5002: 27 |
 
 In 1102, 250 handhelds offer one gateway 4,900 messages an hour. In 4105, 1,560 an hour must cross one relay. In 5002, the dead gateway's traffic can only enter two busy trees. Seed 6448 was not traced.
