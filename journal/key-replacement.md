@@ -140,3 +140,17 @@ The cells have the handhelds of 600 that showed the call-out after 1, 2, 3 and 5
 Sending each preview twice gained nothing on seed 6001 (273, 438, 531, 591 against 297, 441, 531, 593), and other messages on time fell from 98% to 92%.
 The guess was that the handhelds' requests were the whole cost. Without them, only 19 to 23 of the 28 relays have the key after 2 minutes, and no
 timer above changed that much. Each hop needs three exchanges without link-layer retries. Carrying them as ordinary packets is the next thing to try.
+
+## The last figures of the serial roster
+
+`key_replacement.py 9001 2500 revoke` simulates the default district at 2,500 messages/h, and publishes a revocation at a coordinator. Links are static, and the
+backbone load is one announce a second. This is one run. It broke no promise.
+
+| Figure | Result |
+| --- | --- |
+| All gateways and coordinators have the key by | 15 s |
+| All 28 relays have it by | 120 s |
+| Handhelds of 600 after 10, 20 and 25 minutes | 351, 598, 600 |
+| Update airtime, summed over all radios | 1,191 s |
+| Messages in the next 40 minutes | 1,638, all delivered |
+| On time | 99.8% |
