@@ -357,7 +357,7 @@ Their author lists these. Another model read the changes up to d38ca3bc, and fou
 # The planted fault that drops a handheld's packets
 
 `drop_packets_for` in `tests/testbed/test_checker.py` kept the testbed's roster in a closure. That used to be the gateway's own roster, which P3 excludes. With certificates it is another object, so six tests got a false P3 violation.
-It is now a default argument, as the decoder beside it already was. No assertion, limit or seed changed.
+It is now a default argument, as the decoder beside it already was. No assertion, limit or seed changed. Another model has read the change.
 
 # Tests that changed with the planning from measured traffic
 

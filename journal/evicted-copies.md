@@ -43,3 +43,20 @@ The invariant is that a packet for a handheld is either accepted, or kept by its
 A gateway held 665 items at 14,000/h in cells and 678 in a small fault schedule, against the checker's limit of 690. So features fill the margin, and load does not.
 The texts of three alerts were 45 of them, and are now code. The limits fell to 675 and 250, because a table of 100 entries must exceed them in an idle node.
 With dead zones and certificates on, seed 6204 at 14,000/h with `--faults` peaked at 647 items and 55,904 of 63,488 bytes on a gateway, and at 216 items on a relay.
+
+## Fault schedules on new seeds
+
+These ran on successive commits from 1be90428 to 9e7f65e1. The first 212 runs preceded the fixes, and passed too, so the schedules rarely reach these paths.
+The *dense* variant has at least two gateways, the same events in half the time, and a move shortly after 40% of the sends. It checks only the promises, and 150 of its runs were in cells.
+
+| Variant | Seeds | Runs | Violations | Messages pending for over 900 s with a path |
+| --- | --- | --- | --- | --- |
+| One frequency | 993, from 10000 | 1,641 | 0 | None |
+| Cells | 384, from 20000 | 766 | 0 | Seeds 20036, 20062, 20144, 22041 and 23035 |
+| Dense | 819, from 30000 | 819 | 1 | Not checked |
+
+At 9e7f65e1, 168 runs on one frequency and 68 in cells all passed.
+
+- **The violation is open** (seed 34173, in cells). The path's owner offered an outsider's reply to a gateway that was paused for 200 s, and had no copy left when that one resumed 116 s later.
+  The gateway challenged the stale packet, and got no answer. The checker excuses this for a member's reply, and for any reply after 120 s, but not here. Neither it nor the gateway was changed.
+- **The five late seeds** all have a chain of five relays. The first three followed a long crash in the trunk, at 07dd2a96. In the one traced, the branch stayed in contention without a root. The other two have 20% loss, and are a known issue.
