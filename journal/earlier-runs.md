@@ -76,3 +76,20 @@ Each run was `field.py load --seeds 7001-7015 --load 3000 --load 4000`. A simula
 | 5b68c33 | 99.8% (13) | 99.5% (10) | 6 s | 215 of 225 | 306, 306 and 396 s |
 
 Every district has more messages on time at both loads. Commit 5b68c33 lacks the [pause for emergencies](../docs/internals/channel-access.md#emergencies).
+
+## A simulated region with named coordinators
+
+`region.py --scales 10 --seed SEED --load 3000 --warmup 1400 --duration 300` simulates ten districts under field conditions. Each row is one run of five measured minutes, with Python 3.14.
+No run broke a promise, and no tuning used these seeds. **Only one of three seeds meets the target of 98% on time at 30,000/h.** At that load, all meet the target of 45 minutes for a simulated hour.
+
+| Load per hour | Seed | On time | Median time to proof | CPU minutes for a simulated hour |
+| --- | --- | --- | --- | --- |
+| 30,000 | 9001 | 98.7% of 2,443 | 5 s | 39 |
+| 30,000 | 9002 | 96.5% of 2,553 | 7 s | 41 |
+| 30,000 | 9003 | 97.9% of 2,572 | 6 s | 41 |
+| 40,000 (`--load 4000`) | 9001 | 95.0% of 3,266 | 7 s | 108 |
+
+The CPU times are extrapolated from the measured minutes, during which the machine had more runnable processes than cores. A run takes up to 4.4 GiB of memory.
+
+The bottleneck is the radio channel in a few areas, where one relay hears many senders that are hidden from each other. At 30,000/h, 93 to 97% of the neighborhoods have no late message.
+Neither [other routes](routing-headroom.md) nor [reserved airtime](starved-links.md) repaired such areas in a district, but another uplink did. The [journal](region.md#start-up-work-and-repeated-proofs) has the analysis.

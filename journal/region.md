@@ -259,3 +259,48 @@ Two gateways also dropped 11 replies in the second in which they reached the spa
 
 **Question.** With the repetitions bounded (cdaae08a, 15a5b111), does the region survive that loss, on eight frequencies and on one? One machine cannot load 320 uplinks and keep a hub's speed meaningful, which a local attempt confirmed.
 The first run's nodes used under 2.3 cores and 13.5 GB on each machine, so these have five cores, and four for one frequency.
+
+Commit 71aff02c ran the same region with both, on separate machines at the same time, once each. **Neither collapsed, neither broke a promise, and neither met its target.**
+The spare hub carried 2.8 MB/s for the first 40 s, and then its usual 1.5 MB/s.
+
+| On time | Eight frequencies, 100,000/h | One frequency, 40,000/h |
+| --- | --- | --- |
+| Target | 97% | 95% |
+| From 1,200 to 1,680 s | 81.9% of 13,520 | 84.1% of 5,149 |
+| Between surviving nodes, in the five minutes after the loss | 73.6% | 79.6% |
+| In the five minutes after those | 80.7% | 83.0% |
+| Emergencies, over all 20 minutes | 226 of 241 | 95 of 95 |
+| Time for which the testbed was late | **16.6%: invalid** | 0.4% |
+
+The machines lost up to a third of their CPU time to other tenants, and two thirds for moments. A slot in a cell tolerates 35 ms, so the figures for eight frequencies do not measure the product alone.
+
+### Where the time goes
+
+These are the 20 measured minutes of the second run, with the loss. The limit is a lossless frame and the modem's latency for each hop taken, and the backbone's latency for each crossing. A dash means unproven at the end.
+
+| Seconds: p50 / p90 / p99 | Eight frequencies | One frequency |
+| --- | --- | --- |
+| **Time to proof** | 40 / 872 / - | 14 / - / - |
+| **Limit** | 3.3 / 4.9 / 7.8 | 1.9 / 3.5 / 5.6 |
+| Outbox until the first transmission | 12 / 303 / - | 1.0 / 132 / - |
+| First hop | 0.7 / 6.4 / 224 | 0.7 / 44 / - |
+| Relay hops | 12 / 51 / - | 4.3 / 67 / - |
+| Backbone and save | 0.25 / 0.74 / 241 | 0.23 / 0.57 / 35 |
+| The proof on the backbone | 0.18 / 0.29 / 25 | 0.17 / 0.24 / 9.2 |
+| The proof's relay hops | 13 / 36 / - | 3.3 / 39 / - |
+| Its last hop | 4.5 / 19 / 102 | 1.9 / 10 / 86 |
+| **Percent of the time: up to p90 / slowest 1%** | | |
+| Sending, with lost attempts | 8 / 0 | 6 / 0 |
+| Modem and backbone latency | 2 / 0 | 2 / 0 |
+| Hosts, with their disks | 0.2 / 0.2 | 0.1 / 0 |
+| Waiting for the channel or a slot | 36 / 4 | 20 / 5 |
+| Queues, and never sent | 36 / 82 | 25 / 49 |
+| A hop's retry | 9 / 6 | 41 / 41 |
+| End-to-end retries, the backbone's waits and other gateways | 10 / 8 | 6 / 5 |
+| **Cores:** coordinators, handhelds, gateways, relays | 12.2, 3.8, 2.2, 0.3 | 5.2, 2.5, 1.2, 0.2 |
+| The hub's machine: bytes sent, and busy cores | 1.56 MB/s, 0.8 | 0.75 MB/s, 0.5 |
+
+With IP headers and idle traffic, the hub sends 56 kB for each message at 100,000/h. A coordinator writes about 0.9 MB/s to its disk, against 1.3 in the first run.
+
+**The radio in a few overloaded areas is now the limit, not `command`.** The same cells are late in both modes, in both runs and in the simulator. In the first run, 250 of 361 cells had no late message, and ten had two thirds of the late ones.
+The generator's busiest senders also grow with the region: 42 handhelds had 300 to 850 messages an hour each, a fifth of all, and 39% of the late ones. On one frequency, 76% of the lost attempts were collisions.
