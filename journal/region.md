@@ -300,7 +300,7 @@ These are the 20 measured minutes of the second run, with the loss. The limit is
 | **Cores:** coordinators, handhelds, gateways, relays | 12.2, 3.8, 2.2, 0.3 | 5.2, 2.5, 1.2, 0.2 |
 | The hub's machine: bytes sent, and busy cores | 1.56 MB/s, 0.8 | 0.75 MB/s, 0.5 |
 
-With IP headers and idle traffic, the hub sends 56 kB for each message at 100,000/h. A coordinator writes about 0.9 MB/s to its disk, against 1.3 in the first run.
+With IP headers and idle traffic, the hub sends 56 kB for each message at 100,000/h. A machine with 17 coordinators writes 15 MB/s to its disk, against 22 in the first run.
 
 **The radio in a few overloaded areas is now the limit, not `command`.** The same cells are late in both modes, in both runs and in the simulator. In the first run, 250 of 361 cells had no late message, and ten had two thirds of the late ones.
 The generator's busiest senders also grow with the region: 42 handhelds had 300 to 850 messages an hour each, a fifth of all, and 39% of the late ones. On one frequency, 76% of the lost attempts were collisions.
