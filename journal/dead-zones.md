@@ -148,9 +148,24 @@ Full districts, on seeds that tuned nothing. `canyons-cells` has 900 measured se
 | No dead zone, cells at 10,000/h | 6502 | 99.6%, with the same median and count as without | Met |
 | 30 handhelds without a route | The test's | 17.6% of the channel | Under 22% |
 
+## The dropped proof in `return`
+
+A trace of seed 6501 at a5ab06a2 shows these events at gateway08. The radio queue refused nothing, and the store had about six entries.
+
+| Time | Event |
+| --- | --- |
+| 13,995.90 s | A handheld deposits a message for command. The gateway stores and forwards it. |
+| 13,996.22 s | The coordinator's proof arrives. The gateway discards it without storing it or offering it to the radio. |
+| 13,998.17 s | The custody timer sends another entry. With its spacing of 2 s, that fits a run at 13,996.17 s. |
+
+A gateway admits a coordinator's proof only while it stores the message. A lifetime under a minute is encoded as 0, so a timer run during the round trip removes the entry.
+That this message had expired is inferred, because the trace has no lifetimes. A small simulation that forces both conditions gives the same violation.
+
+An expired message now stays stored for 600 s, without further retries, so that it admits the proof of its last attempt. A later proof is still discarded.
+
 ## Open
 
-- **The P5 violation in `return` was not traced.** Guesses: the radio queue refused the proof for ten minutes, or it refused the single transmission of a gateway whose store was full.
+- **`return` on seed 6501 was not repeated** after the fix of its P5 violation.
 - **Canyon teams cost others.** In `canyons` on the tuned seed 4011, 56% pass through one handheld in time, 19 of 20 SOS, and 40 of 533 other messages are late. That is no clear gain over the 62 of 1,077 above.
   In `canyons-cells`, 34, 11 and 193 of about 2,000 others were late. Seed 6505 had 3 without custody, which then carries none of the canyons' fifth of the load.
 - **In cells, the rim alternates** between its cell and the side frequency. At 1.4 times the load, a message spent a mean of 16 s to the rim, 30 s up, 17 s down and 23 s back, and one busy member saturates a middle handheld.

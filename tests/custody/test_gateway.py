@@ -157,3 +157,19 @@ def test_proof_that_a_long_radio_queue_refuses_is_sent_when_it_has_drained(monke
         simulation.advance_time(200)
     wait_for_delivery(simulation, hidden, message_id, 30)
     simulation.assert_promises_kept()
+
+
+def test_proof_is_sent_although_its_message_expires_during_the_round_trip(monkeypatch):
+    accept_deposit = GatewayCustody._accept_deposit
+
+    def accept_expiring_deposit(self, bundle, depositor, proven_entries, now_s):
+        accept_deposit(self, bundle._replace(lifetime_s=0), depositor, proven_entries, now_s)
+        self.timer_s = now_s  # As if another entry were due.
+
+    monkeypatch.setattr(GatewayCustody, "_accept_deposit", accept_expiring_deposit)
+    simulation = create_canyon()
+    hidden = simulation.handhelds[-1]
+    message_id = submit_message(simulation, hidden, to="command", text="Found a boot")
+    simulation.advance_time(700)
+    simulation.assert_promises_kept()
+    assert hidden.get_status(message_id) == "delivered"

@@ -40,6 +40,7 @@ _BOOT_RELEASE_INTERVAL_S = (
     30.0  # Their destinations are probably still off, which costs each hop its retries.
 )
 _DEFERRAL_S, _REPLY_DEFERRAL_S = 60.0, 10.0
+_RETENTION_S = 600.0  # Of an expired message, whose entry admits the proof of its last attempt.
 _MENTION_GAP_S = 40.0  # A mention so soon after an attempt has crossed it.
 
 
@@ -107,7 +108,7 @@ class GatewayCustody:
         if now_s < self.timer_s:
             return
         store, time_s = self.store, self.store.get_time_s(now_s)
-        entries = store.list_current_entries(self._roster, now_s)
+        entries = store.list_current_entries(self._roster, now_s, _RETENTION_S)
         due_entries = [entry for entry in entries if entry.due_s <= time_s]
         for entry in due_entries:
             if entry.copy_count:
@@ -118,7 +119,8 @@ class GatewayCustody:
             self._send_entry(min(due_entries, key=lambda entry: (not entry.is_emergency, entry.due_s)), now_s)
         due_s = min((store.convert_time_s(entry.due_s) for entry in entries), default=math.inf)
         self.timer_s = max(
-            min(due_s, now_s + CHECKPOINT_INTERVAL_S) if entries else due_s, now_s + _RELEASE_INTERVAL_S
+            min(due_s, now_s + CHECKPOINT_INTERVAL_S) if store.entry_count else due_s,
+            now_s + _RELEASE_INTERVAL_S,
         )
 
     def _receive_bundle(self, bundle: Bundle, packet: Packet, role: Role | None, now_s: float) -> None:

@@ -203,14 +203,16 @@ class BundleStore:
                     return entry, proof
         return None
 
-    def list_current_entries(self, roster: Roster, now_s: float) -> list[Entry]:
+    def list_current_entries(self, roster: Roster, now_s: float, retention_s: float = 0.0) -> list[Entry]:
         """Remove what has expired or belongs to a revoked member, and return the rest.
 
+        An expired message stays stored for `retention_s`, but is not returned.
         While there are entries, call this at least once in `CHECKPOINT_INTERVAL_S`.
         """
         entries, time_s = [], self.get_time_s(now_s)
         for entry in self.list_entries():
-            is_current = time_s < entry.expiry_s <= time_s + LIFETIME_S_MAX + 3 * CHECKPOINT_INTERVAL_S
+            cutoff_s = time_s - (0.0 if entry.is_proof else retention_s)
+            is_current = cutoff_s < entry.expiry_s <= time_s + LIFETIME_S_MAX + 3 * CHECKPOINT_INTERVAL_S
             if is_current and has_member_endpoints(entry.source, entry.destination, roster):
                 entries.append(entry)
             else:
@@ -218,7 +220,7 @@ class BundleStore:
         self.entry_count = len(entries)
         if entries:
             self._update_checkpoint(time_s)
-        return entries
+        return [entry for entry in entries if time_s < entry.expiry_s]
 
     def _has_capacity(self, entries: list[Entry], is_emergency: bool, account: int, depositor: int) -> bool:
         limits = self._limits
