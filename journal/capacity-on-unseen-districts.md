@@ -64,3 +64,35 @@ Seeds 5025, 5026, 5028 and 5030 had 99.77, 99.75, 99.74 and 99.70% at 7,000/h, a
 - Seed 5028 is healthy on one frequency and the worst on eight, which suggests a bad plan. That was not traced.
 
 One region was simulated at e00e70a8: seed 3777, 400 relays, 6,000 handhelds, 20 coordinators and a light backbone load, at 100,000/h for five measured minutes. It had 93.7% on time and no violation, and took 36 CPU minutes.
+
+## Seeds 5037 to 5051, before and after deadlines in cells
+
+Each simulated case ran once at 1be90428 and at 0186c7c0, side by side, with `--field --command --warmup 1200 --duration 900 --drain 130`, 20 coordinators and the full backbone load. The seeds tuned nothing.
+**The 900 measured seconds are half of what a capacity needs.** The commits differ in contention, the planner and [the scheduler](cell-deadlines.md). Figures are the percent on time.
+
+| Seed | One frequency, 4,000/h: before | After | Eight, 12,000/h: before | After | Eight, 14,000/h: before | After |
+| --- | --- | --- | --- | --- | --- | --- |
+| 5037 | 99.40 | 99.90 | 99.79 | 99.86 | 99.94 | 99.85 |
+| 5038 | 99.89 | 99.89 | 99.57 | 99.57 | 99.09 | 97.98 |
+| 5039 | 99.70 | 99.49 | 99.93 | 99.77 | 99.57 | 99.02 |
+| 5040 | 86.11 | 81.19 | 87.54 | 92.00 | 82.87 | 85.05 |
+| 5041 | 94.00 | 97.87 | 95.16 | 97.81 | 94.90 | 94.78 |
+| 5042 | 97.96 | 97.45 | 76.20 | 92.95 | 73.60 | 75.49 |
+| 5043 | 100.00 | 99.80 | 99.70 | 99.70 | 99.71 | 99.71 |
+| 5044 | 99.60 | 99.30 | 99.38 | 98.98 | 99.00 | 99.54 |
+| 5045 | 87.04 | 91.64 | 97.89 | 98.10 | 93.62 | 92.16 |
+| 5046 | 90.31 | 92.19 | 99.83 | 99.69 | 99.50 | 99.53 |
+| 5047 | 99.90 | 99.79 | 99.80 | 99.67 | 99.60 | 99.58 |
+| 5048 | 95.45 | 90.57 | 98.30 | 99.37 | 98.24 | 98.33 |
+| 5049 | 97.78 | 98.48 | 99.90 | 99.90 | 99.83 | 99.74 |
+| 5050 | 99.80 | 99.70 | 99.79 | 99.31 | 99.82 | 99.32 |
+| 5051 | 99.90 | 100.00 | 99.34 | 99.77 | 98.32 | 98.69 |
+| **At 99%** | **8** | **8** | **10** | **10** | **9** | **8** |
+| Median | 99.40 | 99.30 | 99.57 | 99.57 | 99.09 | 99.02 |
+| Mean | 96.46 | 96.48 | 96.81 | 98.43 | 95.84 | 95.92 |
+| Median time to proof, s | 5 | 6 | 22 | 23 | 25 | 26 |
+| Emergencies over 60 s; 120 s | 0; 0 of 110 | 0; 0 of 110 | 11; 0 of 341 | 6; 1 of 341 | 11; 2 of 391 | 16; 2 of 391 |
+| Violations | 0 | 0 | 0 | 0 | 1 (P5, 5051) | 0 |
+
+**No more districts pass than before.** At 12,000/h the failing districts lose fewer messages, and emergencies are quicker. At 14,000/h nothing improved, and more emergencies took over 60 s.
+The gain on the tuning seeds at 15,000/h thus did not carry over to these districts, whose failures were not traced.

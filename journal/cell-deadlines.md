@@ -69,6 +69,27 @@ These were only estimated from the table, as shares of a saturated gateway's tim
 | Routine requests in turnarounds, by carrier sense | 3% | It depends on the modem's sensing. Emergencies use it. |
 | Shorter item headers; bitmaps for acknowledgements | 1% each | Too small to measure |
 
+## Unseen districts
+
+**[Fifteen paired districts](capacity-on-unseen-districts.md#seeds-5037-to-5051-before-and-after-deadlines-in-cells) with the full backbone load show no gain in capacity.** The following ran once each at dda447b2, with 480 to 700 measured seconds, no baseline and no violation.
+
+| Case | Seed | Result | Target |
+| --- | --- | --- | --- |
+| Four frequencies, 8,000/h | 6306; 6310 | 99.5%; 98.9% on time | 99% |
+| 300 handhelds at one gateway, 4,000/h | 6305 | 97.4% | 95% |
+| `--crowd area`, 10,000/h | 6304 | **39%** | 99% |
+| `--modem sx126x`, 12,000/h | 6307 | 98.2% | 99% at 10,000/h |
+| `--loss-block 64`, 10,000/h | 6308 | 97.9% | 99% at 8,500/h |
+| `--dense`, 16 frequencies, 6,000/h | 6313 | 97.7% | 99% |
+| A call-out to 600 at 1,000/h | 6312 | **99% proven in 468 s**, and shown in 30 s | 240 s |
+
+**Extreme overload got worse.** These are proofs an hour in isolated trees, whose peak is about 3,000. The long periods and the throttle may have helped there; the cause was not traced.
+
+| Tree | Twice 12,000/h | Five times |
+| --- | --- | --- |
+| 5008, before; after | 3,110; 3,140 | 1,950; **1,400** |
+| 5012, after | 2,810 | 1,960 |
+
 ## What stands in the way
 
 A tree saturates at 2,700 to 3,500 messages an hour, and a leaf at about 1,500. At 16,000/h, each of six districts had an overloaded cell. All ideas above together would add a fifth, so more must come from balanced trees.

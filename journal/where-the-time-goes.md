@@ -156,6 +156,34 @@ python benchmarks/time_breakdown.py --seeds 4301-4303 --load 14000 --frequencies
 Messages still mostly wait for their turn. The last ones are spread over many handhelds now, and a quarter of them are exchanges with outsiders, which are 4% of all messages and need two round trips.
 [The scheduler's entry](cell-scheduler.md) says what stands in the way.
 
+## Cells with deadlines, at dda447b2
+
+The same command ran on seeds 6301 to 6303, which tuned nothing, and no run broke a promise. The districts differ from those above, so the two tables are no comparison.
+
+| Seconds: p50 / p90 / p99 / last | 14,000/h, 14,056 messages | Limit |
+| --- | --- | --- |
+| On time, by seed | **96.55%**, 99.49%, **98.72%** | |
+| **Time to proof** | **29 / 68 / 140 / unproven** | **3.3 / 5.0 / 7.9 / 14** |
+| Outbox, until the first transmission | 6.7 / 36 / 87 / 427 | 0 |
+| First hop | 0.6 / 2.3 / 24 / 272 | 0.6 / 0.7 / 1.5 / 1.5 |
+| Relay hops, for 74% | 11 / 23 / 47 / unproven | 0.7 / 1.8 / 3.0 / 5.9 |
+| Backbone and save; the proof on the backbone | 0.2 / 0.2 / 1.7 / unproven; 0.2 / 0.2 / 0.2 / 447 | 0.2 each |
+| The proof's hops before the last | 11 / 21 / 44 / unproven | 0.9 / 2.1 / 3.5 / 6.9 |
+| The proof's last hop | 3.7 / 11 / 29 / 266 | 0.9 / 0.9 / 1.0 / 1.0 |
+| **Percent of the time: up to p90 / slowest 1%** | | |
+| Sending, with lost attempts; latency | 15 / 5; 4 / 1 | |
+| Waiting for a slot or poll, on an idle channel; on a busy one | **35** / 19; 17 / 8 | |
+| Waiting behind the node's other packets | 23 / **36** | |
+| Waiting to retry a lost hop | 5 / 15 | |
+| Waiting for an end-to-end retry, or at another gateway | 0 / 15 | |
+| **Percent of the busiest gateway's time, by seed** | | |
+| Payloads, proofs and headers | 48, 55, 47 | |
+| Control; retries | 12, 13, 9; 10, 4, 3 | |
+| Idle, which includes the modem's latency and empty slots | 27, 27, 38 | |
+
+The slowest 1% spend 45% of their time in the outbox, take 5.1 hops against 3.8, and lose seven times as many attempts. Seven messages were unproven at the end.
+A saturated radio has new packets on the air for half of its time, and [no single overhead exceeds 14%](cell-deadlines.md#where-a-saturated-radios-time-goes). That, and the uneven load of the trees, stands in the way.
+
 ## How the breakdown is measured
 
 | Option | Result |
