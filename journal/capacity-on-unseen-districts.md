@@ -96,3 +96,11 @@ Each simulated case ran once at 1be90428 and at 0186c7c0, side by side, with `--
 
 **No more districts pass than before.** At 12,000/h the failing districts lose fewer messages, and emergencies are quicker. At 14,000/h nothing improved, and more emergencies took over 60 s.
 The gain on the tuning seeds at 15,000/h thus did not carry over to these districts, whose failures were not traced.
+
+Commit e8b68f97 then ran the same seeds once each for the whole 1,800 s at 10,000/h, with no violation:
+
+| Seed | 5037 | 5038 | 5039 | 5040 | 5041 | 5042 | 5043 | 5044 | 5045 | 5046 | 5047 | 5048 | 5049 | 5050 | 5051 |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| Percent on time | 99.89 | 99.72 | 99.86 | 97.76 | 99.20 | 98.81 | 99.76 | 99.38 | 99.24 | 99.59 | 99.76 | 99.68 | 99.82 | 99.65 | 99.84 |
+
+Seeds 5040 and 5042 had 99.59% and 99.53% at 8,500/h, and 99.20% and 99.34% at 7,000/h. At 12,000/h, seed 5026 no longer broke P5 and had 98.06%, and the tuning seed 5028 had 98.95%.
