@@ -274,6 +274,18 @@ The spare hub carried 2.8 MB/s for the first 40 s, and then its usual 1.5 MB/s.
 
 The machines lost up to a third of their CPU time to other tenants, and two thirds for moments. A slot in a cell tolerates 35 ms, so the figures for eight frequencies do not measure the product alone.
 
+### A regression that districts did not show
+
+I first blamed the machines for the fall from 89.6% to 81.9%. The simulator disproved that. It ran the same region with four coordinators and one announce a second, once for each figure:
+
+| On time from 1,200 to 1,680 s | Real processes | Simulated |
+| --- | --- | --- |
+| Eight frequencies, 27693eab | 89.6% | 92.3% |
+| Eight frequencies, 71aff02c and e8b68f97 | 81.9% | **80.6%** |
+| One frequency, the same commits | 84.1% | 87.2% |
+
+So the changes between those commits cost this region 12 points, although [15 districts](capacity-on-unseen-districts.md) lost nothing. They are the planner that uses measured traffic, grants by deadline, custody by default, certificates, and paging by relays. None was reverted.
+
 ### Where the time goes
 
 These are the 20 measured minutes of the second run, with the loss. The limit is a lossless frame and the modem's latency for each hop taken, and the backbone's latency for each crossing. A dash means unproven at the end.
@@ -302,5 +314,5 @@ These are the 20 measured minutes of the second run, with the loss. The limit is
 
 With IP headers and idle traffic, the hub sends 56 kB for each message at 100,000/h. A machine with 17 coordinators writes 15 MB/s to its disk, against 22 in the first run.
 
-**The radio in a few overloaded areas is now the limit, not `command`.** The same cells are late in both modes, in both runs and in the simulator. In the first run, 250 of 361 cells had no late message, and ten had two thirds of the late ones.
+**The radio in overloaded areas is now the limit, not `command`.** The same few cells are among the worst in both modes, in both runs and in the simulator. In the first run, 250 of 361 cells had no late message, and ten had two thirds of the late ones.
 The generator's busiest senders also grow with the region: 42 handhelds had 300 to 850 messages an hour each, a fifth of all, and 39% of the late ones. On one frequency, 76% of the lost attempts were collisions.
