@@ -286,6 +286,18 @@ I first blamed the machines for the fall from 89.6% to 81.9%. The simulator disp
 
 So the changes between those commits cost this region 12 points, although [15 districts](capacity-on-unseen-districts.md) lost nothing. They are the planner that uses measured traffic, grants by deadline, custody by default, certificates, and paging by relays. None was reverted.
 
+The difference shows within the first 230 s of traffic, which take about 12 CPU minutes to simulate. Each commit ran once:
+
+| Commit | Pending at 830 s, of 5,957 |
+| --- | --- |
+| 27693eab | 1,513 |
+| 8b74c94d, trees from measured traffic; 683ced13, certificates | 1,499 |
+| 3232923b, custody | 1,503 |
+| 364969b9 | **1,783** |
+| fdf3c420 | **2,231** |
+| b2f2dd11, grants by deadline | 2,276 |
+| e8b68f97 | 2,129 |
+
 ### Where the time goes
 
 These are the 20 measured minutes of the second run, with the loss. The limit is a lossless frame and the modem's latency for each hop taken, and the backbone's latency for each crossing. A dash means unproven at the end.
