@@ -298,6 +298,9 @@ The difference shows within the first 230 s of traffic, which take about 12 CPU 
 | b2f2dd11, grants by deadline | 2,276 |
 | e8b68f97 | 2,129 |
 
+Of the commits between those, in order, these finished: 682faf48 1,823; 364969b9 1,783; 508d9f05 1,797; 058801ae 1,797; 1834f915 1,797; e0f70df5 1,427; f69ef688 2,197; 0d7d3bfc 2,197; b181a3ea 2,231.
+At 3232923b alone, the checker reported six violations; the two that I read were of a gateway's item limit (P3).
+
 ### Where the time goes
 
 These are the 20 measured minutes of the second run, with the loss. The limit is a lossless frame and the modem's latency for each hop taken, and the backbone's latency for each crossing. A dash means unproven at the end.
