@@ -143,6 +143,8 @@ class MemberChannel:
         plaintext = decrypt_message(self._get_pairwise_key(peer), self._identity.address, stamp, ciphertext)
         if not plaintext:
             return Rejection.UNAUTHENTICATED
+        if window is Rejection.CHALLENGED and not self._has_age_limit(plaintext):
+            window = self._check_stamp(stamp, now_s, has_age_limit=False)
         if isinstance(window, Rejection):
             self._send_plaintext(peer, self._create_reply_stamp(stamp, now_s), plaintext)
             return window
@@ -170,10 +172,15 @@ class MemberChannel:
         is_peer = member and member.role in (Role.GATEWAY, Role.COORDINATOR)
         return member if is_peer and short_address != self.own_short_address else None
 
-    def _check_stamp(self, stamp: Stamp, now_s: float) -> bytes | Rejection:
+    def _has_age_limit(self, plaintext: bytes) -> bool:
+        """Return False for a message that a known session may deliver once after any delay."""
+        return True
+
+    def _check_stamp(self, stamp: Stamp, now_s: float, has_age_limit: bool = True) -> bytes | Rejection:
         if stamp.body_type == BodyType.MESSAGE:
+            window = self._windows.get_value(stamp.origin)
             has_fresh_nonce = self.is_nonce_fresh(stamp.nonce, now_s)
-            return advance_window(self._windows.get_value(stamp.origin), stamp, has_fresh_nonce, now_s)
+            return advance_window(window, stamp, has_fresh_nonce, now_s, has_age_limit)
         is_recent = _is_recent(stamp.clock_ticks, stamp.age_ticks_max, now_s)
         return (
             Rejection.CHALLENGED if is_recent and stamp.session_id == self._session_id else Rejection.REPLAYED

@@ -25,7 +25,7 @@ class Rejection(Enum):
 
 
 def advance_window(
-    window: bytes | None, stamp: Stamp, has_fresh_nonce: bool, now_s: float
+    window: bytes | None, stamp: Stamp, has_fresh_nonce: bool, now_s: float, has_age_limit: bool = True
 ) -> bytes | Rejection:
     """Return the origin's `window` after `stamp`, or REPLAYED, or CHALLENGED if its session is unknown."""
     session_id, clock_offset_ticks, highest_counter, bitmap, answer_counter = _WINDOW.unpack(
@@ -53,6 +53,6 @@ def advance_window(
         # A lower `answer_counter` would admit replays of the later answers.
         if follows_latest_answer or stamp.counter == highest_counter:
             answer_counter = stamp.counter & _UINT16_MASK
-    elif not is_known_session or clock_error_ticks > 2 * _CLOCK_TOLERANCE_TICKS:
+    elif not is_known_session or (has_age_limit and clock_error_ticks > 2 * _CLOCK_TOLERANCE_TICKS):
         return Rejection.CHALLENGED
     return _WINDOW.pack(stamp.session_id, clock_offset_ticks, highest_counter, bitmap, answer_counter)

@@ -9,10 +9,12 @@ from ridgemesh.backbone.member_codec import PAIRWISE_KEY_BYTES
 from ridgemesh.backbone.replay import WINDOW_BYTES
 from ridgemesh.backbone.session import UplinkSession
 from ridgemesh.core.arena import Arena
+from ridgemesh.core.radio_packet import UPLINK_ADDRESS
 from ridgemesh.core.record_cache import KEY_BYTES, RecordCache, TieredRecordCache
 from ridgemesh.crypto.identity import Identity
 from ridgemesh.crypto.roster import Role, Roster
 from ridgemesh.gateway.forwarding.limiter import SLOT_BYTES, Limit, RateLimiter
+from ridgemesh.gateway.peers.messages import MEMBER_KINDS, parse_delivery
 from ridgemesh.gateway.whitelist.hash_table import HashTable
 
 ORIGIN_COUNT_MAX = 33  # The default district has 31 other gateways and coordinators.
@@ -112,3 +114,13 @@ class PeerChannel(MemberChannel):
     def acquire_work(self, key: bytes, now_s: float) -> bool:
         """Return whether `key` may cause one more public-key operation or backbone reply."""
         return self._work_limiter.acquire_allowance(_WORK_LIMIT, key, _WORK_COST_S, now_s)
+
+    def _has_age_limit(self, plaintext: bytes) -> bool:
+        """An outsider's packet has no outbox here, and the hub's path delivers it at any age too.
+
+        May raise what `parse_delivery` raises.
+        """
+        if plaintext[0] != MessageType.DELIVERY:
+            return True
+        packet = parse_delivery(plaintext[1:]).packet
+        return packet.kind in MEMBER_KINDS or packet.destination == UPLINK_ADDRESS
