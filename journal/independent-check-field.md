@@ -69,7 +69,7 @@ airtime from 75-108 s to 83-112 s, and so was discarded.
 | A contact covers replies at every gateway. | Stricter for P5. For P4 it is looser, and justified because gateways hand packets on. |
 | A targeted flood excuses replies for 240 s. | The design allows the excuse, but the length mirrors the junk detector. It covers only outsiders' packets to the flooded handheld. |
 | A discarded reply from `command` is a duplicate. | Justified: one proof is needed. A test bounds it by id and time. |
-| `test_checker_evidence.py` was rewritten. | It tests each excuse from both sides, but missed the two cases above. |
+| `test_replies.py` was rewritten. | It tests each excuse from both sides, but missed the two cases above. |
 | The test of the 2% limit was replaced. | As strict: the same counts hold under congestion, and an idle radio must admit more. |
 | Replication traffic is compared at 20 and 40 gateways, not 10 and 40. | Acceptable, because it still shows a bound. |
 | Random moves allow 3 s, with no holdoff. | 3 s is one retry. But the test no longer runs the default, in which an outsider may wait 900 s for an idle handheld whose announce was lost everywhere. |

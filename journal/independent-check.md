@@ -143,7 +143,7 @@ acknowledged that copy. Nothing was lost: the checker was wrong.
 ### The late-acknowledgement rule
 
 The rule is sound in principle, as the next hop then holds the reply's bytes. As written, it was looser than that.
-`tests/testbed/test_checker_evidence.py` has a case for each row, which fails with the earlier checker.
+`tests/testbed/checker/test_replies.py` has a case for each row, which fails with the earlier checker.
 
 | Finding | Now |
 | --- | --- |

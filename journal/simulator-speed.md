@@ -174,7 +174,7 @@ A capacity search and a benchmark case repeated the same beginning for every run
 | --- | --- |
 | Pickle the warmed-up district | Not possible: databases, keys and generators do not pickle. |
 | Warm up at one load, and fork to the others at the end of the warm-up | Rejected. Queues and routes would be those of another load, so an overload that takes minutes to build would pass. |
-| Fork at the first difference between the scenarios | Chosen. A branch needs no argument for its validity, because it is the whole run: `tests/testbed/test_branches.py` compares the reports, the times of proofs and the medium's random state. |
+| Fork at the first difference between the scenarios | Chosen. A branch needs no argument for its validity, because it is the whole run: `tests/testbed/sim/test_branches.py` compares the reports, the times of proofs and the medium's random state. |
 
 Loads differ from half-way through the warm-up, so they share only the joining: about 45 CPU seconds for each further load. A fault or an overload and its reference run share the whole warm-up.
 Two details keep a branch equal to a whole run. Events that are added at the fork run before other callbacks of the same time, as they would have. And the fork precedes anything that looks ahead: the copy for a stale disk,

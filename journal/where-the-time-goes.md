@@ -190,7 +190,7 @@ A saturated radio has new packets on the air for half of its time, and [no singl
 | --- | --- |
 | Wrap the methods of the link layer, and read its queues and timers | The first tool did that. It names each timer, but follows neither outsiders' nor unproven messages, works only in the simulator, and breaks with each change to the radio. |
 | Decrypt each packet to find its message | Rejected: an abbreviated envelope needs the recipient's state, and the testbed would follow every change of format. |
-| Match packets to messages by their two ends and the time of arrival | Chosen. It reads only frames and uplinks. Totals are exact, and `tests/testbed/test_breakdown.py` plants one cause at a time and expects its name. |
+| Match packets to messages by their two ends and the time of arrival | Chosen. It reads only frames and uplinks. Totals are exact, and `tests/testbed/report/test_breakdown.py` plants one cause at a time and expects its name. |
 
 On other seeds at 4,000/h, the first tool found 22% sending, 12% latency and 27% waiting for a retry's timeout up to p90. This one has 24%, 13% and 29%.
 

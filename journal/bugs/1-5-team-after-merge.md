@@ -4,7 +4,7 @@
 - **Symptom.** After `district merge`, a handheld listed another member as its teammate.
 - **Cause.** A team notice has short addresses, which a merge changes.
 - **Fix.** After a merge, a coordinator sends the list again. Its id is the old id plus one, so a stale coordinator cannot override a later change. The timeline names a notice's recipients if it went to the whole team.
-- **Test.** `test_team_is_told_the_short_addresses_of_a_merged_roster` in `tests/incident/test_shared_views.py`.
+- **Test.** `test_team_is_told_the_short_addresses_of_a_merged_roster` in `tests/incident/test_views_after_faults.py`.
 - **Cost.** One notice for each member of an affected team.
 
 The tester of command, a model, found that such a repeated list showed an obsolete assignment as the newest message. A notice that loses to

@@ -8,6 +8,6 @@
 
 **Fix:** Direct clients with a tunnel go first, then handhelds. A path request fetches any other path at once.
 
-**Test:** `tests/backbone/test_federation.py`, `test_late_peer_gets_the_paths_of_members_and_requested_paths_first`. On real processes, the SOS took 3 s.
+**Test:** `tests/backbone/hub/test_federation.py`, `test_late_peer_gets_the_paths_of_members_and_requested_paths_first`. On real processes, the SOS took 3 s.
 
 **Cost:** One sort of all paths when a peer connects.

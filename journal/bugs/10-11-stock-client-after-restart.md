@@ -8,6 +8,6 @@
 
 **Fix:** The hub passes a request for an unknown path to the clients that have opened a tunnel, and returns the answer.
 
-**Test:** `tests/backbone/test_hub_restart.py`. The finder's script passes on real processes.
+**Test:** `tests/backbone/hub/test_restart.py`. The finder's script passes on real processes.
 
 **Cost:** Those clients see which unknown addresses are requested, five a second at most for each requester.

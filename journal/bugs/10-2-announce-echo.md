@@ -8,6 +8,6 @@
 
 **Fix:** An announce must supersede the selected path, also a peer's. Between hubs, fewer hops win a tie.
 
-**Test:** `tests/backbone/test_federation.py`, the tests of the echo and of the longer path. The script passes on real processes, also with rnsd 0.9.3.
+**Test:** `tests/backbone/hub/test_federation.py`, the tests of the echo and of the longer path. The script passes on real processes, also with rnsd 0.9.3.
 
 **Cost:** As on one hub, a replayed announce moves no path until the old one is withdrawn.

@@ -8,7 +8,7 @@
 
 **Fix:** The hub drops an announce whose body exceeds 1,000 bytes.
 
-**Test:** `tests/backbone/test_federation.py`, `test_announce_of_the_maximum_frame_size_does_not_disconnect_peers`. On real processes, 240 of 240 packets
+**Test:** `tests/backbone/hub/test_federation.py`, `test_announce_of_the_maximum_frame_size_does_not_disconnect_peers`. On real processes, 240 of 240 packets
 crossed.
 
 **Cost:** None for packets within Reticulum's MTU of 500 bytes.

@@ -8,6 +8,6 @@
 
 **Fix:** That error becomes `MalformedPacketError`.
 
-**Test:** `tests/backbone/test_nested_fields.py`. A copy of the script that installs msgpack 1.1.0 with uv passes on real processes.
+**Test:** `tests/backbone/test_serialization.py`. A copy of the script that installs msgpack 1.1.0 with uv passes on real processes.
 
 **Cost:** None.

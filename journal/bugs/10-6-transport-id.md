@@ -8,6 +8,6 @@
 
 **Fix:** The id is a hash of the host name and the listen address. The hub has no directory in which to store one.
 
-**Test:** `tests/backbone/test_hub_restart.py`, the first test. The finder's script passes on real processes.
+**Test:** `tests/backbone/hub/test_restart.py`, the first test. The finder's script passes on real processes.
 
 **Cost:** The id changes once at the upgrade, and whenever the host name does.

@@ -8,7 +8,7 @@
 
 **Fix:** The tunnel id breaks the tie, equally at every hub.
 
-**Test:** `tests/backbone/test_federation.py`, `test_hubs_select_the_same_owner_of_an_announce_that_two_tunnels_hold`. The finder's script passes on real
+**Test:** `tests/backbone/hub/test_federation.py`, `test_hubs_select_the_same_owner_of_an_announce_that_two_tunnels_hold`. The finder's script passes on real
 processes.
 
 **Cost:** A packet may cross one more peer link.

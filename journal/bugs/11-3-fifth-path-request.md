@@ -8,6 +8,6 @@
 
 **Fix.** A further request replaces the oldest. A handheld that still waits asks again.
 
-**Test.** `tests/gateway/test_outsider_paths.py`: `test_fifth_path_request_replaces_an_unanswered_one`, simulated. Each fails at f8f1a7b.
+**Test.** `tests/gateway/paths/test_outsider_paths.py`: `test_fifth_path_request_replaces_an_unanswered_one`, simulated. Each fails at f8f1a7b.
 
 **Cost.** With over four simultaneous requesters, one waits for its next look-up.

@@ -20,7 +20,7 @@ The 4,500 bytes then still included members' packets, so a long queue of those r
 With only the first changes, one of two replies still starved on real processes, behind the client's new handshakes. The fragments of a link packet now
 rank with link packets, in their order of arrival.
 
-**Test.** `tests/gateway/test_outsider_limits.py`: `test_members_leave_room_for_a_reply_under_a_duty_cycle`,
+**Test.** `tests/gateway/forwarding/test_outsider_limits.py`: `test_members_leave_room_for_a_reply_under_a_duty_cycle`,
 `test_replies_to_eight_handhelds_all_get_spare_airtime` and `test_proven_links_of_a_contact_are_no_flood`, simulated. Each fails at f8f1a7b.
 So does `test_message_that_its_link_s_close_overtakes_is_shown` in `tests/messaging/lxmf/test_link_lifetimes.py`.
 

@@ -9,7 +9,7 @@
 **Fix.** The driver asks for the radio's state every 5 s, in the loop that the MeshCore driver already had. It configures the board again if the radio is off, if a reported setting differs, or if no answer comes.
 A board may be silent while it sends its queue, so that timeout allows for 32 frames.
 
-**Test.** `test_rnode_that_lost_its_settings_is_configured_again` in `tests/daemon/test_serial_modems.py`. The first case passes on real processes, at a gateway and at a handheld.
+**Test.** `test_rnode_that_lost_its_settings_is_configured_again` in `tests/daemon/devices/test_serial_modems.py`. The first case passes on real processes, at a gateway and at a handheld.
 
 **Cost.** Eight bytes on the serial line every 5 s, and no airtime.
 

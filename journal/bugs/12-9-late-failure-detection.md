@@ -10,7 +10,7 @@
 takes longer there. The monitor has a slot for every neighbor. A gateway that hears other nodes, but has had no child and no answer
 for 300 s, probes up to three of them. If none acknowledges, it reports `no_modem`. Silence alone does not count, because all handhelds may be off.
 
-**Test:** `tests/node/test_failure_detection.py`. Simulated only.
+**Test:** `tests/node/health/test_failure_detection.py`. Simulated only.
 
 **Cost:** 288 bytes of each relay's and gateway's state. A few missed beacons can briefly show no gateway. An idle gateway
 without children probes every 10 minutes, and shows `no_modem` if its only links work in one direction.

@@ -10,6 +10,6 @@ disbanded or its recipient revoked.
 **Fix.** Each route first looks the key up and compares a hash of the route and all fields that the client sent. The hash is committed with
 the message. Messages from before schema 6 keep the old comparison.
 
-**Test.** `tests/daemon/test_idempotency.py`, on a real process. It fails at f8f1a7b.
+**Test.** `tests/daemon/api/test_idempotency.py`, on a real process. It fails at f8f1a7b.
 
 **Cost.** 32 bytes for each message with a key. A retry must have the same fields, so another spelling of the recipient is refused.

@@ -8,7 +8,7 @@
 
 **Fix.** There is no fallback. The status and the log have the error, and a failed write is repeated with the first fix after 10 s.
 
-**Test.** `tests/daemon/test_tracker.py`: `test_report_for_an_unknown_recipient_goes_to_nobody_else`, which replaces a test of the fallback,
+**Test.** `tests/daemon/devices/test_gpsd.py`: `test_report_for_an_unknown_recipient_goes_to_nobody_else`, which replaces a test of the fallback,
 and `test_report_that_was_not_saved_is_soon_sent_to_the_same_recipient`. Both fail at f8f1a7b.
 
 **Cost.** A node whose `report_to` is unknown or revoked reports to nobody until that is corrected.

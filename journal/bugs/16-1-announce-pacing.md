@@ -19,6 +19,6 @@ Cold starts of 632 announces with a trip, of 300, in a model with ticks up to 0.
 
 The earlier model had no late ticks, and so found 1.6 s safe. At 1.8 s, the test with paused stock processes passed 20 of 20.
 
-**Test.** `test_slots_do_not_trip_a_client_at_any_phase_of_two_hubs` in `tests/backbone/test_announce_pacing.py` is that model, seeded. The two cold-start tests wait 0.46 s longer for each slot.
+**Test.** `test_slots_do_not_trip_a_client_at_any_phase_of_two_hubs` in `tests/backbone/test_pacing.py` is that model, seeded. The two cold-start tests wait 0.46 s longer for each slot.
 
 **Cost.** Outsiders behind other hubs learn 600 handhelds in 19 minutes after a cold start, instead of 14. Members' messages do not wait for slots.

@@ -9,6 +9,6 @@
 **Fix.** The limit is 32 s, and replies may fill 4,500 bytes of the queue instead of 3,000, at which the eighth was still lost. A flow with a malformed packet, or with an unproven burst in the last 15 minutes,
 keeps 16 s.
 
-**Test.** `tests/gateway/test_outsider_limits.py`: `test_burst_of_eight_long_replies_is_admitted`, simulated. Each fails at f8f1a7b.
+**Test.** `tests/gateway/forwarding/test_outsider_limits.py`: `test_burst_of_eight_long_replies_is_admitted`, simulated. Each fails at f8f1a7b.
 
 **Cost.** The first burst of a well-formed flood can take 16 s more.

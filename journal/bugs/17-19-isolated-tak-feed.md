@@ -10,7 +10,7 @@
   The server was a mock that relays each event to its other clients.
 - **Open.** A feed without input, such as UDP, repeats an SOS that ended during the outage. Its inputs are the same whether or not the SOS has ended, so no rule can both repeat every live alert and omit every ended one.
   Freezing the events' `time` was rejected: a receiver that orders by it could let a live alert become stale.
-- **Test.** The tests with `without_a_hub` or `isolation` in `tests/daemon/test_feed_failures.py`, and an expected failure for the open part.
+- **Test.** The tests with `without_a_hub` or `isolation` in `tests/daemon/feeds/test_feed_failures.py`, and an expected failure for the open part.
 - **Cost.** The feed parses the server's stream, and keeps up to 16,384 events and as many ends.
 
 ## A further attempt

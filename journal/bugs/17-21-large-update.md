@@ -9,7 +9,7 @@
   In one simulated run of the default district at 1,000 messages an hour, 592 of 600 handhelds had the key at the switch, against none at f8f1a7b, and 93% of messages were on time, against 65%.
   While handhelds that were behind their relay still advertised, it was 569 and 88%.
   The roster still took 2.7 hours to reach the relays, and 1.7 without a duty cycle, because each chunk is requested singly. Until then, relays refused the new members, and accepted the revoked one for up to an hour.
-- **Test.** `tests/provisioning/test_large_updates.py`.
+- **Test.** `tests/node/updates/test_large_updates.py`.
 - **Cost.** Two new message types, and up to 1,024 chunks in a handheld's memory. Under a duty cycle, a long update has half of the airtime that it had.
 - **Later.** The tester of these fixes, a model, found two faults on real processes. A handheld beside an unlisted gateway made two useless early requests before each chunk, and its SOS waited 8 minutes.
   It now makes none to such a server, and ever fewer to any other. A restart also discarded an early key, which is now kept but not granted. Each has a test in the same file.

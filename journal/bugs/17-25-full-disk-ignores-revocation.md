@@ -6,7 +6,7 @@
 - **Fix.** `MembershipWriter` applies the change in memory, and repeats the write every 30 s. A node that restarts before then catches up as if it had been off. `publish` spreads such a change, but exits with an error.
   A roster in memory would exceed the state budget of a relay or gateway. These request an early grant instead, and so get the key and [refuse the revoked members](17-21-large-update.md).
   On real processes, a gateway and a coordinator had a full file system. With 0.3.0 the handheld showed the order. With the fix it did not, also after a restart of that coordinator, and both saved the roster once they had space.
-- **Test.** `tests/provisioning/test_unsaved_revocation.py`, simulated.
+- **Test.** `tests/node/updates/test_unsaved_revocation.py`, simulated.
 - **Later.** A relay or gateway with a full disk still passed no roster on, and refused added members. It now preallocates two files at each start and after each saved roster.
   A roster that it cannot save overwrites the unused one in place, and is mapped from there, so it stays outside the state budget. The save is repeated as at any other node.
   Deleting a reserve to make room was rejected: another program can take the space, and a file system that root has filled gives none back. A table of patches over the saved roster was rejected too, because 2 KiB of the budget would hold only about eight additions.

@@ -8,6 +8,6 @@
 
 **Fix.** A resend of a shared message may have that address. The shared outbox then delivers it locally, as after a takeover.
 
-**Test.** `tests/messaging/test_order_recovery.py::test_failed_order_can_be_resent_at_its_recipient`.
+**Test.** `tests/messaging/delivery/test_order_recovery.py::test_failed_order_can_be_resent_at_its_recipient`.
 
 **Cost.** None.

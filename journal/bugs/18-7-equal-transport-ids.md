@@ -8,6 +8,6 @@
 
 **Fix.** It also hashes `/etc/machine-id`. Machines that lack or share that file still need different host names.
 
-**Test.** `tests/backbone/test_hub_restart.py`, the first test.
+**Test.** `tests/backbone/hub/test_restart.py`, the first test.
 
 **Cost.** The id changes once at the upgrade, so downstream hubs need new announces.

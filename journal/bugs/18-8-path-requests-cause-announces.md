@@ -8,6 +8,6 @@
 
 **Fix.** After a burst of three, requests prioritize one handheld in each interval. The same case now causes at most five announces.
 
-**Test.** `tests/gateway/test_outsider_paths.py::test_path_requests_for_every_handheld_keep_the_request_interval_of_a_shared_channel`.
+**Test.** `tests/gateway/paths/test_outsider_paths.py::test_path_requests_for_every_handheld_keep_the_request_interval_of_a_shared_channel`.
 
 **Cost.** An outsider who writes first to many idle handhelds, or during such a flood, must retry.

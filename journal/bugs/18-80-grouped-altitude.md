@@ -5,5 +5,5 @@
 - **Cause.** The comma and the space separate both fields and thousands.
 - **Fix.** One or two digits, one separator and three digits are refused as an altitude, with a message that gives both unambiguous spellings.
   Of 143 variants of a roster, a list of sites and a `config.toml`, with other separators, encodings and number formats, none was misread: each gave the expected result or a clear error.
-- **Test.** `test_altitude_with_a_thousands_separator_is_refused` in `tests/incident/test_degrees_and_minutes.py`.
+- **Test.** `test_altitude_with_a_thousands_separator_is_refused` in `tests/incident/test_coordinates_minutes.py`.
 - **Cost.** An altitude of 2 m with an accuracy of 450 m must be written as `2.0,450` or `2, 450`.

@@ -13,6 +13,6 @@ On real processes with the built-in hub, the path had moved after 120 s. With 0.
 **Rejected.** The serving gateway offered a short lease to all its peers, so that the path's owner forwarded packets again. That passed the tests and cost no airtime,
 but it gave gateways whitelist entries that their own radios had not mentioned, which breaks promise 4.
 
-**Test.** `tests/gateway/test_wiped_nodes.py`, simulated.
+**Test.** `tests/gateway/paths/test_wiped_nodes.py`, simulated.
 
 **Cost.** About 190 bytes on the radio for each lookup, also where requests were repeated only because a reply was lost. A gateway of 0.4.0 returns the time only for a public call sign.

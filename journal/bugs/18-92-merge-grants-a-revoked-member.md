@@ -4,5 +4,5 @@
 - **Symptom.** Between the member's addition and its revocation, a node granted it the current district key, which it had never held.
 - **Cause.** The merge signs these as separate updates, and every listed member was entitled to the key.
 - **Fix.** The merge adds and revokes such members within a key epoch that no node holds, and a node grants or previews no key older than the epoch of the addition. A node with the final key knows the revocations, or withholds that key.
-- **Test.** `test_revoked_member_gets_no_key_from_a_node_that_has_only_part_of_a_merge` in `tests/provisioning/test_roster.py`.
+- **Test.** `test_revoked_member_gets_no_key_from_a_node_that_has_only_part_of_a_merge` in `tests/crypto/test_roster.py`.
 - **Cost.** Such a merge uses one more key epoch. Nodes of 0.3.0 lack the rule, so upgrade them before a merge.

@@ -40,6 +40,6 @@ The congestion level rises too late to protect live traffic, so the delay follow
 **Open.** If the sender never returns, no member has the message (`sender_that_stays_off`). The check also ends too early if a peer received a sender's messages for over 10 minutes,
 proved none, and never fetched the earlier log (`peer_that_never_caught_up`). A message that is [over 72 hours old](20-4-handover-shows-old-history.md) is not sent (`late_revocation`). All three are strict expected failures in `tests/incident/test_handover.py`.
 
-**Test.** `tests/incident/test_handover.py`, and `revoked_before_the_handover` in `tests/incident/test_second_copy.py`.
+**Test.** `tests/incident/test_handover.py`, and `revoked_before_the_handover` in `tests/incident/streams/test_second_copies.py`.
 On real processes, two handhelds had six texts proven by a coordinator that was then killed and revoked. Its successor ran 0.5.0. It had all six 156 s after the publication, and none after 422 s with handhelds of 0.5.0.
 In another run, a fragmented text, a short one, a position and a point reached two successors under their ids within 182 s, although one sender was killed meanwhile.

@@ -12,4 +12,4 @@ A coordinator that already has the row logs a resend with that row's time. Other
 
 **Cost.** One contact entry for each such resend, because its entry no longer shows when the sender was heard.
 
-**Test.** `different_copies_of_an_sos` and `test_coordinators_agree_on_the_time_of_a_resent_message` in `tests/incident/test_shared_views.py`, simulated.
+**Test.** `different_copies_of_an_sos` and `test_coordinators_agree_on_the_time_of_a_resent_message` in `tests/incident/test_views_after_faults.py`, simulated.

@@ -9,6 +9,6 @@ that shift. The shift is all the time for which the old host had ever been off. 
 
 **Fix.** The offsets move with the rows. Where the boots of the two databases overlap and differ, they lose their offsets, and the wall clock decides once a second clock confirms it.
 
-**Test.** `tests/messaging/store/test_merged_mesh_offsets.py`. The case with a lag of a day and two hours without power fails at eb9421f. It was not shown on real processes.
+**Test.** `tests/messaging/store/test_mesh_offsets.py`. The case with a lag of a day and two hours without power fails at eb9421f. It was not shown on real processes.
 
 **Cost.** None.

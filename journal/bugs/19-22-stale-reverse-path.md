@@ -9,6 +9,6 @@ message as too old, and kept sending the handheld's proofs on its own connection
 
 **Fix.** The gateway repeats the message with each outsider's packet that it admits, so a loss affects one attempt. Clearing the flag on a delivery from the new owner would not have reached a third gateway.
 
-**Test.** `tests/gateway/test_reverse_paths.py`, simulated. Both cases fail at eb9421f. The finder's script passes on real processes, with 3 of 3 replies delivered.
+**Test.** `tests/gateway/paths/test_reverse_paths.py`, simulated. Both cases fail at eb9421f. The finder's script passes on real processes, with 3 of 3 replies delivered.
 
 **Cost.** One short backbone packet to each other gateway for each admitted single packet or link request. The limits on outsiders' airtime bound their rate.

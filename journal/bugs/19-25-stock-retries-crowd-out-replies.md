@@ -35,6 +35,6 @@ The filter is kept for stock clients. Without it the simulator lost 18 of 60 rep
 With the limit of four drops, the tester's script for a burst of four long replies showed all in one of two runs. The other lost one as `rate_limited`, as 0.4.0 does (`test_one_attempt_of_each_long_reply_in_a_burst_passes`, an expected failure).
 In that test, the first attempt of the last reply is the 15th packet, and 11 must pass up to it. They exceed the limit on unproven airtime, and would be over 4,500 bytes in the queue. Raising both would pass this burst and fail a slightly longer one, so they stay.
 
-**Test.** `tests/gateway/test_stock_retries.py`, simulated. The cases with a ratchet fail without the fix. The finder's script shows 8 of 8 replies on real processes. With one relay and a reply every 45 s it showed 5 of 8, which led to [19.26](19-26-fragment-retry-starves.md).
+**Test.** `tests/gateway/forwarding/test_stock_retries.py`, simulated. The cases with a ratchet fail without the fix. The finder's script shows 8 of 8 replies on real processes. With one relay and a reply every 45 s it showed 5 of 8, which led to [19.26](19-26-fragment-retry-starves.md).
 
 **Cost.** A reply of the same size as an unproven one can pass only with a later attempt, up to 35 s late.

@@ -5,4 +5,4 @@
 - **Cause.** Versions were compared by roster number first. The handheld did not count as behind, and the relay would not have answered it.
 - **Fix.** A radio also requests a key from a neighbor whose older roster lists it. The neighbor answers by the usual rule, so a revoked device gets nothing.
 - **Cost.** Both nodes need the new release. A relay of 0.4.0 leaves these requests unanswered until its roster has caught up.
-- **Test.** `tests/provisioning/test_key_behind_roster.py`. On real processes, after 40 additions, the handheld had the key in 28 and 106 s. With 0.4.0 it had none after 900 s, in two runs.
+- **Test.** `tests/node/updates/test_key_behind_roster.py`. On real processes, after 40 additions, the handheld had the key in 28 and 106 s. With 0.4.0 it had none after 900 s, in two runs.

@@ -10,4 +10,4 @@
   A node further up remembers the gateway's former parent, and sends them there after one direct attempt. A root keeps its own working route when such a packet names an older one.
   In four simulated chains, with replies sent up to 15 s after the return, 131 of 240 were lost before. With the neighbor's rule alone, 2 of 240 were. With both rules, none of 480 was, sent up to 35 s after the return.
 - **Cost.** A few backbone messages for each claimed handheld. The second fix needs no memory and changes no format.
-- **Test.** `tests/gateway/test_reply_handover.py`. On real processes, with the handheld started during the outage, replies sent 0 and 2 s after the return arrived. 0.5.0 lost the second.
+- **Test.** `tests/gateway/forwarding/test_reply_handover.py`. On real processes, with the handheld started during the outage, replies sent 0 and 2 s after the return arrived. 0.5.0 lost the second.

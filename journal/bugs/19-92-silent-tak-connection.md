@@ -10,4 +10,4 @@
 
 **Cost.** A lossy connection hands the feed over sooner. An idle connection is still noticed only after about 20 s, or at its next event. The count needs Linux.
 
-**Tests.** `test_tak_feed_claims_no_lease_while_its_server_acknowledges_nothing` in `tests/daemon/test_feed_failures.py`, with a mock socket.
+**Tests.** `test_tak_feed_claims_no_lease_while_its_server_acknowledges_nothing` in `tests/daemon/feeds/test_feed_failures.py`, with a mock socket.

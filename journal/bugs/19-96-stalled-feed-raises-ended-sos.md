@@ -10,4 +10,4 @@
 
 **Cost.** Such a feed reconnects, and sends its private items again.
 
-**Tests.** `test_tak_feed_claims_no_lease_while_its_server_acknowledges_nothing` in `tests/daemon/test_feed_failures.py`, with a mock socket.
+**Tests.** `test_tak_feed_claims_no_lease_while_its_server_acknowledges_nothing` in `tests/daemon/feeds/test_feed_failures.py`, with a mock socket.

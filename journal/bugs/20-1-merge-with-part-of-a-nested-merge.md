@@ -8,6 +8,6 @@
 
 **Fix.** It follows the abandonments to a common ancestor, as `publish` does. 5,000 random sequences of forks and merges, some of them partial, then lost no revocation and left no history behind.
 
-**Test.** `test_merge_with_part_of_a_nested_merge_is_reachable_from_both` in `tests/provisioning/test_roster.py`.
+**Test.** `test_merge_with_part_of_a_nested_merge_is_reachable_from_both` in `tests/crypto/test_roster.py`.
 
 **Cost.** Such a case now signs a full merge, with a key replacement.

@@ -6,4 +6,4 @@
 - **Fix.** A handheld reports any difference. A member that reports a newer team than its release stays in its last known team as `outdated`, so that the team can be disbanded again.
   The team's name and assignment come from the coordinators' notice, since a handheld must not be able to set them.
 - **Cost.** One report for each ignored list.
-- **Test.** `test_ignored_release_is_outdated_and_can_be_repeated` and `test_ignored_list_of_members_is_outdated_and_can_be_repeated` in `tests/incident/test_stale_team_changes.py`.
+- **Test.** `test_ignored_release_is_outdated_and_can_be_repeated` and `test_ignored_list_of_members_is_outdated_and_can_be_repeated` in `tests/incident/test_team_changes.py`.

@@ -5,4 +5,4 @@
 - **Cause.** The highest cell's interpolated elevation is NaN if a neighbor is missing, and no terrain obstructs a NaN antenna.
 - **Fix.** Only cells that touch no void are candidates. Listed sites were already checked.
 - **Cost.** None.
-- **Test.** `test_no_relay_is_suggested_beside_a_void` in `tests/testbed/test_plan.py`.
+- **Test.** `test_no_relay_is_suggested_beside_a_void` in `tests/testbed/scenario/test_plan.py`.

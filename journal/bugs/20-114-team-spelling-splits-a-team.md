@@ -5,4 +5,4 @@
 - **Cause.** A typed name was matched only with teams that had members.
 - **Fix.** It is also matched with the roster's teams.
 - **Cost.** None.
-- **Test.** `tests/daemon/test_team_names.py`.
+- **Test.** `tests/daemon/api/test_teams.py`.

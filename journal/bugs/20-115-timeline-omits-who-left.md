@@ -5,4 +5,4 @@
 - **Cause.** A release has no team or members.
 - **Fix.** The text names its recipients, and the team of the previous notice.
 - **Cost.** None.
-- **Test.** `test_timeline_names_the_team_and_the_members_of_each_release` in `tests/incident/test_stale_team_changes.py`.
+- **Test.** `test_timeline_names_the_team_and_the_members_of_each_release` in `tests/incident/test_team_changes.py`.

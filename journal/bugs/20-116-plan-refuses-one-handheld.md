@@ -5,4 +5,4 @@
 - **Cause.** The scenario's traffic needs two.
 - **Fix.** Such a scenario has no traffic.
 - **Cost.** None.
-- **Test.** `test_one_listed_handheld_is_planned` in `tests/testbed/test_plan.py`.
+- **Test.** `test_one_listed_handheld_is_planned` in `tests/testbed/scenario/test_plan.py`.

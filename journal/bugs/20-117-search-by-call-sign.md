@@ -5,4 +5,4 @@
 - **Cause.** The search folded letter case and accents, but not `-` and `_`.
 - **Fix.** It folds those too.
 - **Cost.** None.
-- **Test.** `test_timeline_search_treats_the_separators_of_a_call_sign_alike` in `tests/incident/test_stale_team_changes.py`.
+- **Test.** `test_timeline_search_treats_the_separators_of_a_call_sign_alike` in `tests/incident/test_team_changes.py`.

@@ -5,4 +5,4 @@
 - **Cause.** Clients matched members to teams by name alone.
 - **Fix.** `GET /teams` has `is_call_sign`, which both clients use.
 - **Cost.** One more field.
-- **Test.** `test_handheld_without_a_team_is_not_listed_in_the_team_of_its_name`, in `tests/daemon/test_team_names.py` for the command and in `tests/console/test_lists.py` for the console.
+- **Test.** `test_handheld_without_a_team_is_not_listed_in_the_team_of_its_name`, in `tests/daemon/api/test_teams.py` for the command and in `tests/console/test_lists.py` for the console.

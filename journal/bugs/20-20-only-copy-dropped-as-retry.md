@@ -16,5 +16,5 @@ Deferring the suspected copies was rejected on paper. Nothing tells the gateway 
 The gateway sees the same packets as in the regression test, so no gateway passes both. A stock client also counts as non-stock if it is written to without a lookup at that gateway since its boot, as with a position report or an emergency.
 The bit takes 76 bytes of the arena, from the radio's unused reserve, and the last free bit of a flash record. The peers' message has 2 bytes more. Release 0.5.0 ignores both.
 
-**Test.** `tests/gateway/test_stock_retries.py`, simulated. Nine of its cases fail with 0.5.0. On real processes, the finder's script showed 12 of 12 replies in two runs, and 11 with 0.5.0.
+**Test.** `tests/gateway/forwarding/test_stock_retries.py`, simulated. Nine of its cases fail with 0.5.0. On real processes, the finder's script showed 12 of 12 replies in two runs, and 11 with 0.5.0.
 The script of 19.25 still showed 8 of 8.

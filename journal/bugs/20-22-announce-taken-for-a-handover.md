@@ -11,7 +11,7 @@ The same mistake could excuse a real drop as `backbone_down`, if that handheld h
 
 **Cost.** None in the product.
 
-**Test.** `test_announce_hands_over_no_path_response_with_its_key` and `test_announce_excuses_no_dropped_path_response_with_its_key` in `tests/testbed/test_checker_evidence.py` fail without the fix, one for each direction.
+**Test.** `test_announce_hands_over_no_path_response_with_its_key` and `test_announce_excuses_no_dropped_path_response_with_its_key` in `tests/testbed/checker/test_replies.py` fail without the fix, one for each direction.
 Seed 6004 of `test_gateways_admit_only_the_replies_that_a_duty_cycle_of_one_percent_can_transmit` passes unchanged.
 
 The mistake had also hidden a planted drop. The fault of `test_p5_gateway_that_loses_contacts` dropped the response to a new lookup, in the two cases that expect no report.

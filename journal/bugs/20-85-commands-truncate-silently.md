@@ -5,4 +5,4 @@
 - **Cause.** They printed the API's first page.
 - **Fix.** They read further pages, and have the `--limit`, `--all` and note of `inbox`.
 - **Cost.** The two `group` commands list 100 messages by default instead of 20.
-- **Test.** `test_conversations_and_group_messages_are_not_truncated_silently` in `tests/daemon/test_cli_paging.py`.
+- **Test.** `test_conversations_and_group_messages_are_not_truncated_silently` in `tests/cli/test_listing.py`.

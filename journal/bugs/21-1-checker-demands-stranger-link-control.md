@@ -14,5 +14,5 @@ The gateway's own account of the drop is not used.
 
 Admitting these packets was rejected on paper. On the same share, they undo 11.6. On a share of their own, they take the open pool from other strangers' messages, and the checker would still disagree a few links later.
 
-**Test.** `tests/testbed/test_checker_stranger_links.py`, simulated. Its first case fails without the fix. The other four plant a drop just outside each condition, and both checkers report it.
+**Test.** `tests/testbed/checker/test_stranger_links.py`, simulated. Its first case fails without the fix. The other four plant a drop just outside each condition, and both checkers report it.
 On real processes, with the first proof delayed by 14 s, the CI test failed in 3 of 4 runs before and in none of 4 afterward. Without that delay, three later runs needed a second link, and passed.

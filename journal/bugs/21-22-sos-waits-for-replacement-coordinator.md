@@ -18,4 +18,4 @@ Without an emergency, and with an SOS but a current roster, a simulated run of 1
 
 **Limits.** Additions that precede the replacement still come first (21.46). Until a handheld has the update, it refuses other messages to `command`.
 
-**Test.** `test_sos_after_the_only_coordinator_is_replaced` and `test_missing_coordinator_expedites_no_update_without_an_emergency`, simulated, in `tests/provisioning/test_outdated_handheld.py`.
+**Test.** `test_sos_after_the_only_coordinator_is_replaced` and `test_missing_coordinator_expedites_no_update_without_an_emergency`, simulated, in `tests/node/updates/test_outdated_handheld.py`.

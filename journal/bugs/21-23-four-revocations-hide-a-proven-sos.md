@@ -20,5 +20,5 @@ One further run on real processes had no result: the routine text of its set-up,
 **Open.** With the sender off, the SOS is lost unless a coordinator that has it returns. With the sender on, it can miss the promised 3 minutes.
 Reading copies under more keys was not tried: it would accept an SOS that a coordinator revoked longer ago has forged. One `district revoke` for all coordinators avoids the bug.
 
-**Test.** `test_gateway_copy_of_an_sos_after_separate_revocations` and `test_repeated_sos_is_on_time_after_separate_revocations`, simulated, in `tests/provisioning/test_outdated_handheld.py`, are expected failures. Their controls have three revocations.
+**Test.** `test_gateway_copy_of_an_sos_after_separate_revocations` and `test_repeated_sos_is_on_time_after_separate_revocations`, simulated, in `tests/node/updates/test_outdated_handheld.py`, are expected failures. Their controls have three revocations.
 `test_rejected_repetition_of_an_sos_expedites_the_update` shows the partial fix.

@@ -9,4 +9,4 @@ With one command for all four, it took 0.6 s.
 
 **Open.** This is another trigger of [21.46](21-46-sos-waits-for-earlier-additions.md), where faster pacing was tried and not kept. No further fix was tried: a command key that overtakes additions changes the protocol and the stored format.
 
-**Test.** `test_sos_after_additions_and_separate_revocations` in `tests/provisioning/test_outdated_handheld.py`, simulated, is an expected failure. Its control has three revocations.
+**Test.** `test_sos_after_additions_and_separate_revocations` in `tests/node/updates/test_outdated_handheld.py`, simulated, is an expected failure. Its control has three revocations.

@@ -10,4 +10,4 @@
 
 **Cost.** As for 21.22, and only while the handheld's roster has no coordinator.
 
-**Test.** `test_proven_sos_reaches_the_replacement_of_the_only_coordinator` in `tests/provisioning/test_outdated_handheld.py`, simulated, fails without the fix.
+**Test.** `test_proven_sos_reaches_the_replacement_of_the_only_coordinator` in `tests/node/updates/test_outdated_handheld.py`, simulated, fails without the fix.

@@ -8,7 +8,7 @@
 
 **Fix.** It keeps the revoked record of every role.
 
-**Test.** `test_second_merge_does_not_readmit_a_member_that_the_abandoned_history_revoked` in `tests/provisioning/test_roster.py`.
+**Test.** `test_second_merge_does_not_readmit_a_member_that_the_abandoned_history_revoked` in `tests/crypto/test_roster.py`.
 
 **Cost.** Two updates for each such relay or gateway, and one key replacement. As for the other roles, a node accepts the device between those two updates, but grants it no key.
 A merge by an earlier release still lacks the record.

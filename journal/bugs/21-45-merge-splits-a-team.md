@@ -8,6 +8,6 @@
 
 **Fix.** A member that the merge adds again takes the spelling of the continued history.
 
-**Test.** `test_merge_gives_a_team_one_spelling` in `tests/provisioning/test_roster.py`.
+**Test.** `test_merge_gives_a_team_one_spelling` in `tests/crypto/test_roster.py`.
 
 **Cost.** None. A roster that an earlier release has merged keeps both spellings.

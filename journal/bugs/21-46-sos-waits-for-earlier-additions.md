@@ -22,4 +22,4 @@ Shorter delays gain under a fifth, and would make the requests of several handhe
 **Open.** The authority signs the whole roster that results from each update, so a node can verify an addition only after all earlier ones. The delay grows with their number under any pacing.
 An addition that overtakes others needs a new kind of update and a roster with gaps, which changes the protocol and the stored format.
 
-**Test.** `test_sos_beside_a_gateway_that_was_added_while_the_handheld_was_off` in `tests/provisioning/test_outdated_handheld.py`, simulated, is an expected failure.
+**Test.** `test_sos_beside_a_gateway_that_was_added_while_the_handheld_was_off` in `tests/node/updates/test_outdated_handheld.py`, simulated, is an expected failure.

@@ -28,5 +28,5 @@ The script's own limit is 60 s, which the run of 61 s missed. The simulations sp
 One `district revoke` for all coordinators avoids both.
 
 **Test.** `test_sos_after_separate_revocations_of_coordinators`, which was an expected failure, `test_sos_that_is_rejected_before_the_first_advertisement_expedites_the_update`
-and `test_only_a_rejected_emergency_expedites_the_update`, all simulated, in `tests/provisioning/test_outdated_handheld.py`.
+and `test_only_a_rejected_emergency_expedites_the_update`, all simulated, in `tests/node/updates/test_outdated_handheld.py`.
 `test_routine_text_after_separate_revocations_is_on_time` is the expected failure for the rest.

@@ -11,4 +11,4 @@ The alert also holds only the short address, and lasts six hours.
 as `forked_roster` has. Its value field is 0 today and is part of the entry's key, so that changes what nodes of different releases replicate. Neither was tried.
 The troubleshooting guide now says to merge first.
 
-**Test.** `test_gateways_of_two_histories_are_no_duplicate_device` in `tests/provisioning/test_forks.py`, simulated. The forked case is a strict expected failure. It shows the false alert, but not that it survives the merge.
+**Test.** `test_gateways_of_two_histories_are_no_duplicate_device` in `tests/node/updates/test_alerts_forks.py`, simulated. The forked case is a strict expected failure. It shows the false alert, but not that it survives the merge.

@@ -14,5 +14,5 @@ The sender compared the stale age with the countermand's present age, and took t
 
 **Still open.** If the fast clock's author writes again while the answer is held, its new order is rightly last, but the countermand can stay before the first order. An answer carries only the newest key.
 
-**Test.** `test_broadcast_countermand_is_newest_although_its_reply_is_held` in `tests/messaging/test_order_recovery.py`, simulated, fails without the fix. The finder's script passes on real processes.
+**Test.** `test_broadcast_countermand_is_newest_although_its_reply_is_held` in `tests/messaging/delivery/test_order_recovery.py`, simulated, fails without the fix. The finder's script passes on real processes.
 `test_broadcast_countermand_is_listed_between_two_orders_of_a_fast_clock` is the strict expected failure for the rest.

@@ -11,4 +11,4 @@ With a receiver that sends no date, the next report had the oldest buffered posi
 
 **Cost.** That age is an upper bound, until the next live fix (`21-91-pause-ages-current-fix.md`). A pause of up to 10 s goes unnoticed. A node with gpsd has one more timer a second.
 
-**Test.** `test_fix_without_a_measurable_delay_is_as_old_as_the_pause` in `tests/daemon/test_tracker.py` fails without the fix. Both of the finder's scripts pass on real processes.
+**Test.** `test_fix_without_a_measurable_delay_is_as_old_as_the_pause` in `tests/daemon/devices/test_gpsd.py` fails without the fix. Both of the finder's scripts pass on real processes.

@@ -11,4 +11,4 @@ If the delay exceeds the time between the two orders, the countermand seems olde
 **Attempt.** We gave coordinators' messages a margin of 60 s for the delay. That fixed this case in simulation, but then an overtaken order moved above its real countermand, and
 `test_countermand_from_a_fast_clock_stays_newest_and_a_resend_is_shown_once` failed. We undid it. The sender cannot tell the two cases apart without the status's time in transit.
 
-**Test.** `test_countermand_is_newest_after_a_delayed_order_status` in `tests/messaging/test_order_recovery.py`, simulated, is a strict expected failure with a delay of 40 s, for a broadcast and for unicast. It passes with 2 s.
+**Test.** `test_countermand_is_newest_after_a_delayed_order_status` in `tests/messaging/delivery/test_order_recovery.py`, simulated, is a strict expected failure with a delay of 40 s, for a broadcast and for unicast. It passes with 2 s.

@@ -6,4 +6,4 @@
 - **Fix.** The CalTopo feed does so too, and a peer skips its older fix for good, because the announcement expires after 150 s and a fix is fresh for 180 s. The same run then gives 46.5 and 46.6.
 - **Cost.** One datagram to each peer for each private fix. For 150 s after it, a coordinator whose clock is slower than that peer's can skip a newer fix of that member, as for TAK. `21-87-caltopo-skips-newest-fix.md` removes that cost.
 - **Limit.** A coordinator that was off or cut off at the time of that datagram can still send its older fix, while that is under 180 s old (`21-89-standby-forgets-private-fix.md`).
-- **Test.** `test_caltopo_gets_no_older_fix_after_a_takeover` in `tests/daemon/test_feed_failures.py`.
+- **Test.** `test_caltopo_gets_no_older_fix_after_a_takeover` in `tests/daemon/feeds/test_feed_failures.py`.

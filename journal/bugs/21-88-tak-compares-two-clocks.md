@@ -4,4 +4,4 @@
 - **Symptom.** After a private fix at a peer, a coordinator whose clock is 2 minutes slow omits that member's newer shared fix.
 - **Cause.** The same comparison of two clocks' times. Here the omission ends with the announcement, after 150 s.
 - **Not fixed.** Release 0.5.0 sends and expects a time in this datagram. It would take an order key for a time in the far future and omit every fix of that member. A fix needs a second announcement beside the first.
-- **Test.** The expected failure of `test_shared_fix_is_forwarded_after_an_older_private_one_at_a_peer` in `tests/daemon/test_feed_failures.py`.
+- **Test.** The expected failure of `test_shared_fix_is_forwarded_after_an_older_private_one_at_a_peer` in `tests/daemon/feeds/test_feed_failures.py`.

@@ -6,4 +6,4 @@
 - **Fix.** A coordinator repeats its CalTopo announcements of the last 180 s to a peer that connects. The tester's script passes.
 - **Cost.** Up to 64 datagrams to that peer.
 - **Open.** A standby still sends its older fix, while that is under 180 s old, if it has had no contact with the peer since its start or since the private fix, or if the announcement was lost or is not among the last 64. A standby that waited for its peer could not take over from a dead one.
-- **Test.** `test_standby_that_was_off_gives_caltopo_no_older_fix` in `tests/daemon/test_feed_failures.py`, with an expected failure for a dead peer.
+- **Test.** `test_standby_that_was_off_gives_caltopo_no_older_fix` in `tests/daemon/feeds/test_feed_failures.py`, with an expected failure for a dead peer.

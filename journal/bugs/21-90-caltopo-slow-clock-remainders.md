@@ -7,4 +7,4 @@
 - **Cost.** One more `HEAD` request with each retry while a fix awaits the server's time.
 - **Open.** A fix whose delay is about the clock's error (11 and 10 minutes in the tester's fourth case) equals the fresh fix of a sender with an equally slow clock, which must be sent.
   An old fix is also sent if the `HEAD` request fails and the report right after it succeeds. Holding it back would withhold fresh fixes from a server that refuses only `HEAD`.
-- **Tests.** `test_coordinator_that_starts_with_a_slow_clock_reports_only_a_fresh_stored_fix` and `test_slow_clock_hides_no_delay_from_the_caltopo_feed` in `tests/daemon/test_feed_failures.py`. The second has the two expected failures.
+- **Tests.** `test_coordinator_that_starts_with_a_slow_clock_reports_only_a_fresh_stored_fix` and `test_slow_clock_hides_no_delay_from_the_caltopo_feed` in `tests/daemon/feeds/test_feed_failures.py`. The second has the two expected failures.

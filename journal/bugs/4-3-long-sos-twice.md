@@ -8,7 +8,7 @@
 
 **Fix.** The longer copy replaces the text of the saved row. The migration to schema 7 and every recovery merge the rows that 0.2.0 stored.
 The result has the whole text and the first time of reception. A retry of the removed id is recognized by its text.
-`tests/messaging/store/test_sos_migration.py` shows the merge.
+`tests/messaging/store/test_schema_sos.py` shows the merge.
 
 **Test.** `tests/messaging/delivery/test_notice_copies.py::test_copies_of_an_sos_make_one_complete_row_in_any_order`, which fails at
 f8f1a7b.

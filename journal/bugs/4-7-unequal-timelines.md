@@ -4,7 +4,7 @@
 - **Symptom.** One coordinator's record lacked a message. A shared text was listed twice, a resend as a new call-out, and a repeated answer not at all.
 - **Cause.** Each node kept its own reception time, and the query grouped by author and content.
 - **Fix.** The query groups by notice, and answers by order key. A coordinator that sees two reception times over 1 s apart logs the one nearer to the time of writing. The earliest time was rejected, because one slow clock would move every message out of the incident.
-- **Test.** `test_coordinators_agree_on_the_time_of_a_reception` in `tests/incident/test_shared_views.py`.
+- **Test.** `test_coordinators_agree_on_the_time_of_a_reception` in `tests/incident/test_views_after_faults.py`.
 - **Cost.** A new kind of log entry, which earlier releases pass on and count as rejected.
 - **Follow-up.** The tester of this change, a model, found that the times of long texts were never compared, since a commit request omits them. Each coordinator now logs its time for a message of over 200 bytes (`test_coordinators_agree_on_the_reception_times_of_texts_of_any_length`).
 - **Follow-up.** Routine positions now get the same entry, which costs one more entry for each position while two coordinators' times differ by over 1 s. Without that tolerance, every message would cost an entry for each coordinator.

@@ -13,7 +13,7 @@ answer and an SOS in the TAK feed count from their reception if the sender's tim
 the message was prompt. A smaller lag cannot be told from the transit.
 
 **Test.** `tests/incident/test_wrong_clock_records.py`, `test_sos_from_a_fast_clock_does_not_backdate_the_gps_track` in
-`tests/messaging/test_own_position.py`, and `test_fix_for_an_sos_is_comparable_with_the_system_clock` in `tests/daemon/test_tracker.py`.
+`tests/messaging/test_own_position.py`, and `test_fix_for_an_sos_is_comparable_with_the_system_clock` in `tests/daemon/devices/test_gpsd.py`.
 Each failed before its fix.
 
 **Cost.** None.

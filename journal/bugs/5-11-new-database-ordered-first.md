@@ -9,7 +9,7 @@ map kept its old position.
 
 **Fix.** That of `5-4-false-order-epoch.md`, which does not depend on the age of the attempt.
 
-**Test.** `tests/messaging/test_order_recovery.py`: `test_backlog_of_a_sender_with_a_new_database_and_a_slow_clock_is_newest`, with a real
+**Test.** `tests/messaging/delivery/test_order_recovery.py`: `test_backlog_of_a_sender_with_a_new_database_and_a_slow_clock_is_newest`, with a real
 wait, loss and restarts, simulated. It fails at f8f1a7b.
 
 **Cost.** See `5-4-false-order-epoch.md`. The newest position of a backlog has 2 more bytes.

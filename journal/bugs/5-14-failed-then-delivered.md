@@ -4,7 +4,7 @@
 - **Symptom.** A shared order stayed pending after its expiry, or was failed and later delivered.
 - **Cause.** A coordinator decided before it had its peers' outcomes: with a stale roster, another clock, a slow uplink, or after a pause.
 - **Fix.** Each of these now waits, and a change of outcome has an event. A coordinator without an uplink cannot both report the expiry in time and know of a peer's delivery, so that case stays. So does the wait while catching up, which prevents the wrong failure.
-- **Test.** `test_absent_author_does_not_fail_an_order_that_a_peer_has_delivered` in `tests/incident/test_shared_views.py`.
+- **Test.** `test_absent_author_does_not_fail_an_order_that_a_peer_has_delivered` in `tests/incident/test_views_after_faults.py`.
 - **Cost.** After a pause, proofs and expiries wait for the peers as after a start.
 
 ## Cases without a partition
@@ -18,7 +18,7 @@ A model swept pauses and restarts around the expiry in the simulator, and read t
 | A pause was too short to be detected, and a timer ran before the socket was read. | The shared outbox's poll of 1 s now detects a pause, and not only the announcement of about 30 s. |
 | The author was revoked while a delivery was being announced. | A revocation ends the lifetime, so the same wait applies. Sending still stops at once. |
 
-The tests are in `tests/incident/test_single_outcome.py`. The second case showed on real processes with 0.3.0, and not with the fix. Afterward, 720 simulated runs of the sweep had no change of outcome, against 2 of 360 before.
+The tests are in `tests/incident/test_shared_outbox_outcomes.py`. The second case showed on real processes with 0.3.0, and not with the fix. Afterward, 720 simulated runs of the sweep had no change of outcome, against 2 of 360 before.
 
 - **Cost.** While a peer is online, an order that has changed hands fails 2 to 4 s later, or by a round trip more on a slow uplink. A restart in that time loses a held late proof.
 - **No fix exists** for a coordinator that cannot reach the one with the proof. It sees the same in a run with a delivery and in one without, so it must either stay pending or risk the wrong failure. The wait while catching up is the other side of that choice.

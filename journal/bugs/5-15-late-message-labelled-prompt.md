@@ -9,7 +9,7 @@ emergency, and an old position replaced that of an SOS.
 
 **Fix.** That of `5-4-false-order-epoch.md`: the label no longer decides the order.
 
-**Test.** `tests/messaging/test_order_recovery.py`: `test_repeated_broadcast_stays_older_than_its_countermand` and
+**Test.** `tests/messaging/delivery/test_order_recovery.py`: `test_repeated_broadcast_stays_older_than_its_countermand` and
 `test_attempts_in_transit_during_a_forward_clock_step_stay_older`, simulated. Both fail at f8f1a7b.
 
 **Cost.** See `5-4-false-order-epoch.md`.

@@ -8,7 +8,7 @@
 
 **Fix.** Such a fix has the system time of its reception.
 
-**Test.** `tests/daemon/test_tracker.py::test_fix_of_a_receiver_that_sends_no_date_has_the_system_time`, which fails at f8f1a7b. It replaces
+**Test.** `tests/daemon/devices/test_gpsd.py::test_fix_of_a_receiver_that_sends_no_date_has_the_system_time`, which fails at f8f1a7b. It replaces
 a case that required the old behavior.
 
 **Cost.** None.

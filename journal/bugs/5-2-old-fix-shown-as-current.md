@@ -15,7 +15,7 @@ The tester of these fixes, a model, found that an SOS with an unknown age then b
 limits its predecessors, and takes the time of the newest of them.
 
 **Test.** `tests/messaging/test_own_position.py`: `test_fix_from_before_a_power_cycle_is_never_current`, and
-`test_fix_for_an_sos_is_comparable_with_the_system_clock` in `tests/daemon/test_tracker.py`. Each fails at f8f1a7b.
+`test_fix_for_an_sos_is_comparable_with_the_system_clock` in `tests/daemon/devices/test_gpsd.py`. Each fails at f8f1a7b.
 
 **Cost.** After a reboot of under two minutes, the age is unknown even with a correct clock, until the next fix.
 

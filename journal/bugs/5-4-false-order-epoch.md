@@ -26,7 +26,7 @@ ignores, and its answer to an order status gets the proof.
 The last tester of recorded histories, a model, found that a resend by another coordinator overtook its countermand if the author's clock was
 2 minutes fast, because its age mixed two clocks. Such a resend now keeps its key (`tests/messaging/test_resend_order.py`).
 
-**Test.** `tests/messaging/test_order_recovery.py`: `test_countermand_from_a_fast_clock_stays_newest_and_a_resend_is_shown_once`, simulated.
+**Test.** `tests/messaging/delivery/test_order_recovery.py`: `test_countermand_from_a_fast_clock_stays_newest_and_a_resend_is_shown_once`, simulated.
 It fails at f8f1a7b.
 
 **Cost.** A protocol change: a new record, envelope header field and log entry. A text that arrives over 30 minutes behind its sender's

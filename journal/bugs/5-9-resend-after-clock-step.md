@@ -8,6 +8,6 @@
 
 **Fix.** A replacement is a copy that has not failed, or else one with a later row.
 
-**Test.** `tests/messaging/test_order_recovery.py::test_failed_resend_is_sent_again_after_the_clock_was_set_back`, which fails at f8f1a7b.
+**Test.** `tests/messaging/delivery/test_order_recovery.py::test_failed_resend_is_sent_again_after_the_clock_was_set_back`, which fails at f8f1a7b.
 
 **Cost.** None.

@@ -8,6 +8,6 @@
 
 **Fix.** All steps are one transaction.
 
-**Test.** `tests/messaging/store/test_migration.py::test_migration_without_space_leaves_the_earlier_schema`.
+**Test.** `tests/messaging/store/test_schema_failure.py::test_migration_without_space_leaves_the_earlier_schema`.
 
 **Cost.** The write-ahead log holds all steps at once.

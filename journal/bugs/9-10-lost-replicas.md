@@ -8,6 +8,6 @@
 
 **Fix:** A gap or a missing last acknowledgement starts a resynchronization, whose steps now wait for their acknowledgements. Lifetimes are clamped.
 
-**Test:** `tests/gateway/test_replica_repair.py`, the last two tests. Both scripts pass on real processes.
+**Test:** `tests/gateway/peers/test_replication.py`, the last two tests. Both scripts pass on real processes.
 
 **Cost:** All records cross the backbone again after a loss.

@@ -8,6 +8,6 @@
 
 **Fix:** An attached record wins, and the survey corrects a wrong claim. A replica that attaches a handheld after the survey causes another.
 
-**Test:** `tests/gateway/test_replica_repair.py`, the first two tests. The finder's script passes on real processes.
+**Test:** `tests/gateway/peers/test_replication.py`, the first two tests. The finder's script passes on real processes.
 
 **Cost:** One backbone message to each gateway for a late replica.

@@ -9,6 +9,6 @@
 **Fix:** The cache keeps the report until the handheld attaches. The serving gateway repeats it at each probe of the path's owner, so the fallback is gone.
 Updates also carry the contact.
 
-**Test:** `tests/gateway/test_contact_handover.py`. Both scripts pass on real processes.
+**Test:** `tests/gateway/peers/test_contact_handover.py`. Both scripts pass on real processes.
 
 **Cost:** One backbone message every 32 s for each moved handheld with a contact. After a lost report, the stranger's share applies for up to 32 s.

@@ -13,7 +13,7 @@ off every handheld of a lone gateway.
 Release 0.3.0 kept such entries in memory only, also for emergencies to outsiders. That broke the promise that an entry is written ahead: after a restart, the
 outsider's reply was dropped. No entry is now created without flash.
 
-**Test:** `tests/gateway/test_flash_faults.py`. On real processes, the SOS arrived after 1 s.
+**Test:** `tests/gateway/whitelist/test_flash_faults.py`. On real processes, the SOS arrived after 1 s.
 
 **Cost:** If the gateway restarts, members' packets for a handheld without an entry wait until it is heard again. Outsiders cannot write to such a handheld.
 

@@ -11,6 +11,6 @@ Status 6 combines satellites with dead reckoning, and counts. The status shows w
 
 The time is trusted after three consecutive 3D epochs. Epochs are counted and not reports, because gpsd can report one epoch twice, first as 2D.
 
-**Test.** `tests/daemon/test_tracker.py`.
+**Test.** `tests/daemon/devices/test_gpsd.py`.
 
 **Cost.** The first report follows the first fix, so it no longer confirms the clock; the second one does.

@@ -11,7 +11,7 @@ the node without `state`.
 **Fix.** The first part no longer shows since the changes to key transitions: the same steps delivered the text within 90 s, in both variants. The commit that
 ended it was not isolated. `restore` now leaves `state` in place, and swaps the database as a recovery does.
 
-**Test.** `test_coordinator_that_was_added_with_a_revocation_reaches_a_handheld` in `tests/provisioning/test_key_convergence.py`, simulated, which fails at f8f1a7b
+**Test.** `test_coordinator_that_was_added_with_a_revocation_reaches_a_handheld` in `tests/node/updates/test_key_convergence.py`, simulated, which fails at f8f1a7b
 with a key as 8c54041 provisioned it.
 `tests/messaging/store/test_file_damage.py::test_crash_between_the_renames_of_a_recovery_loses_nothing`, for the swap.
 

@@ -31,6 +31,6 @@ but leaves an SX127x in standby, without carrier sense. The SX126x driver has th
 | An RNode's airtime was overstated by 20% at SF11, its slot was unlimited, and its bandwidth is rounded up. | The timing follows the firmware. At SF10 and 125 kHz nothing changes. |
 | A reconnection cleared an RNode's duty cycle history. | The driver lowers the firmware's limit by the lost airtime, and assumes that it ages out evenly. |
 
-**Tests.** `tests/daemon/test_serial_modems.py`, `tests/node/test_modem_limits.py` and `tests/testbed/test_modems.py`.
+**Tests.** `tests/daemon/devices/test_serial_modems.py`, `tests/node/test_modem_limits.py` and `tests/testbed/sim/test_modems.py`.
 
 **Cost.** One serial round trip before each MeshCore frame, of 19 bytes, which the radio model does not include.

@@ -8,4 +8,4 @@
 
 **Cost.** A client may sound its alarm again at each move. No real server or client was run.
 
-**Test.** `tests/daemon/test_alert_moves.py`.
+**Test.** `tests/daemon/feeds/test_alert_moves.py`.

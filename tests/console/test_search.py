@@ -15,7 +15,7 @@ from ridgemesh.messaging.track_report import TrackFix, create_track_report
 
 pytestmark = pytest.mark.browser
 
-SEGMENT_FILE = Path(__file__).parents[1] / "daemon" / "shape_files" / "caltopo.json"
+SEGMENT_FILE = Path(__file__).parents[1] / "daemon/feeds/shape_files/caltopo.json"
 MARKUP = "<img src=x onerror=alert(1)>"
 
 

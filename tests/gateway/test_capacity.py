@@ -1,4 +1,4 @@
-"""A gateway's tables at and past their capacity. test_whitelist.py covers the four whitelist tables."""
+"""A gateway's tables at and past their capacity. test_tables.py covers the four whitelist tables."""
 
 from collections import OrderedDict
 from random import Random

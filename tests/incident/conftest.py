@@ -1,6 +1,7 @@
 from contextlib import ExitStack
 
 import pytest
+from support.alerts import AlertRig
 from support.member_fixtures import network, recipient, sender  # noqa: F401
 
 
@@ -8,3 +9,8 @@ from support.member_fixtures import network, recipient, sender  # noqa: F401
 def resources():
     with ExitStack() as stack:
         yield stack
+
+
+@pytest.fixture
+def rig():
+    return AlertRig()

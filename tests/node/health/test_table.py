@@ -165,7 +165,7 @@ def test_congested_router_names_the_site_that_limits_it(
 
 def test_record_has_the_release_and_key_epoch_also_after_a_snapshot(table, roster):
     """If this fails after a change of the version, update `RELEASE` in core/protocol.py."""
-    project = tomllib.loads((Path(__file__).parents[2] / "pyproject.toml").read_text())["project"]
+    project = tomllib.loads((Path(__file__).parents[3] / "pyproject.toml").read_text())["project"]
     replica = HealthTable(roster, 0)
     for part in table.encode_snapshot(2):
         replica.merge_snapshot_part(part, 2)

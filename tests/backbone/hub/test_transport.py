@@ -1,4 +1,4 @@
-"""Limits and robustness of our hub. Behavior shared with stock is in test_hub_conformance.py."""
+"""Limits and robustness of our hub. Behavior shared with stock is in test_conformance.py."""
 
 from collections import OrderedDict
 

@@ -20,7 +20,7 @@ def test_messages_and_proofs_cross_an_audio_channel(tmp_path, options):
         tmp_path,
         options,
     ]
-    subprocess.run(command, cwd=Path(__file__).parents[1], check=True)
+    subprocess.run(command, cwd=Path(__file__).parents[2], check=True)
     for name in "tcp", "serial":
         log = (tmp_path / name / "log").read_bytes()
         assert b"Invalid KISS" not in log

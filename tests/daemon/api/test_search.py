@@ -50,7 +50,7 @@ def run_command(directory, *arguments):
 def test_large_file_is_imported_assigned_and_exported(base, tmp_path):
     path = tmp_path / "segments.kml"
     path.write_bytes(
-        Path(__file__).with_name("shape_files").joinpath("earth.kml").read_bytes()
+        (Path(__file__).parents[1] / "feeds/shape_files/earth.kml").read_bytes()
         + b" " * 3 * REQUEST_BODY_BYTES_MAX
     )
     assert "Tracks left out: 1" in run_command(base, "segment", "import", path)
