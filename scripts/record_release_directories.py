@@ -11,13 +11,26 @@ import sys
 import tarfile
 import tempfile
 import time
-from contextlib import ExitStack
+from contextlib import ExitStack, closing
 from pathlib import Path
+
+from ridgemesh.daemon.flash import FileFlash
+from ridgemesh.gateway.paths.announce_store import AnnounceStore
+from ridgemesh.node.directory import load_node
 
 ROSTER = (
     "call sign,role,team\nBase,coordinator,Desk\nNight,coordinator,\nNorth,gateway,\n"
     "Saddle,relay,\nAlpha 1,handheld,Alpha\n"
 )
+
+
+def wait_for_stored_announce(nodes_directory: Path) -> None:
+    """Return once the gateway's flash has the handheld's announce, which is sent at low priority."""
+    gateway, handheld = (load_node(nodes_directory / name) for name in ("north", "alpha-1"))
+    member = gateway.membership.roster.find_member(handheld.identity.address)
+    with closing(FileFlash(gateway.layout.flash)) as flash:
+        while not AnnounceStore(flash).load_announce(member):
+            time.sleep(1)
 
 
 def record_district(directory: Path, command: list[str]) -> None:
@@ -59,6 +72,7 @@ def record_district(directory: Path, command: list[str]) -> None:
         while not json.loads(run_command("sos", "list", base, "--json")):
             time.sleep(1)
         run_command("send", handheld, "Base", "--location", "46.2,7.2", *own_position, "--wait")
+        wait_for_stored_announce(directory / "district/nodes")
         nodes["north"].kill()
         run_command("send", handheld, "Base", "Pending report")
         run_command("send", base, "Alpha 1", "Pending order", *shared)

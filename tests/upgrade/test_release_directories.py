@@ -87,6 +87,7 @@ def test_recordings_cover_the_released_format_versions(district):
         "d6b62f8": (7, 3, 2),
         "cdafe74": (8, 3, 2),
         "1be9042": (9, 3, 2),
+        "0966855": (10, 3, 2),
     }
     assert versions == expected[district]
 

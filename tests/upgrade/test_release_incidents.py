@@ -18,8 +18,8 @@ from support.processes import RUN_WITH_CLOCK_ERROR, bind_socket, start_process, 
 from ridgemesh.daemon.client import NodeClient
 
 ARCHIVES = sorted((Path(__file__).parent / "incidents").iterdir())
-# These follow the node's uptime, connections and retries, and are not stored.
-VOLATILE_FIELDS = {"pending_reason"}
+# These follow the node's clock, uptime, connections and retries, and are not stored.
+VOLATILE_FIELDS = {"pending_reason", "search_start_s"}
 
 
 @pytest.fixture
