@@ -28,10 +28,16 @@ EXPECTED = {
 }
 
 
-def create_archive(data):
+def create_archive(data, other_files=()):
     with ZipFile(output := BytesIO(), "w", ZIP_DEFLATED) as archive:
-        archive.writestr("doc.kml", data)
+        for name, content in *other_files, ("doc.kml", data):
+            archive.writestr(name, content)
     return output.getvalue()
+
+
+def encode_kml_line(coordinates, fields="<name>Line</name>"):
+    line = f"<LineString><coordinates>{coordinates}</coordinates></LineString>"
+    return f"<kml><Placemark>{fields}{line}</Placemark></kml>".encode()
 
 
 def encode_features(*pairs):
@@ -118,8 +124,12 @@ def test_equal_and_missing_names_become_distinct_and_a_crossed_outline_keeps_bot
             "5 degrees",
         ),
         (encode_features(*[("A", {"type": "Point", "coordinates": [7, 46]})] * 501), "501 shapes"),
+        (encode_kml_line("7,83,46,55,0 7,84,46,56,0"), "'7,83,46,55,0'.*decimal points"),
+        (encode_kml_line("7.83 46.55 7.84 46.56"), "'7.83' is not LONGITUDE,LATITUDE"),
+        (encode_kml_line(""), "'Line': it has no coordinates"),
+        (create_archive(bytes(9 * 2**20), [("layer.kml", b" " * 9 * 2**20 + KML)]), "exceeds"),
     ],
-    ids=range(12),
+    ids=range(16),
 )
 def test_invalid_file_gets_an_error_that_names_the_cause(data, expected_error):
     with pytest.raises(InputError, match=expected_error):
@@ -134,3 +144,26 @@ def test_description_is_a_note_that_survives_an_export(format_name):
     assert shape.note == "Grid search. Spacing <15 m & slow ".ljust(199, "x") + "…"
     exported = SHAPE_FORMATTERS[format_name]([shape._replace(team="Alpha")])
     assert parse_shape_file(exported.encode()).shapes[0].note == shape.note
+
+
+def test_archive_gives_the_shapes_of_every_kml_file():
+    files = ("__MACOSX/._doc.kml", b"\0\5\26\7"), ("files/layer.KML", encode_kml_line("7.8,46.5 7.9,46.5"))
+    assert {shape.name for shape in parse_shape_file(create_archive(KML, files)).shapes} == {
+        "Line",
+        *EXPECTED,
+    }
+
+
+@pytest.mark.parametrize(
+    ("fields", "expected_name"),
+    [
+        (
+            '<ExtendedData><SchemaData><SimpleData name="NAME">B 2</SimpleData></SchemaData></ExtendedData>',
+            "B 2",
+        ),
+        ("<name>Such\u00adgebiet 🐕\u200d🦺</name>", "Suchgebiet 🐕\u200d🦺"),
+    ],
+    ids=["attribute", "invisible_characters"],
+)
+def test_shape_has_the_name_that_its_author_saw(fields, expected_name):
+    assert parse_shape_file(encode_kml_line("7.8,46.5 7.9,46.5", fields)).shapes[0].name == expected_name

@@ -33,6 +33,7 @@ from ridgemesh.incident.search.shapes import (
 
 _RECORDED_CLASSES = "AppTrack", "LiveTrack"  # CalTopo's.
 _LAST_SEEN_PATTERN = re.compile(r"\b(IPP|LKP|PLS)\b|(?i:\blast[ -](seen|known)\b)")
+_KML_NAME_PATTERN = re.compile(r"(?!__MACOSX/).*\.kml", re.IGNORECASE)  # macOS adds metadata of each file.
 _TAG_PATTERN = re.compile(r"</?[a-zA-Z!][^<>]*>")
 _HAZARD_PATTERN = re.compile(r"\b(hazard|danger)", re.IGNORECASE)
 
@@ -53,7 +54,7 @@ class ImportedShapes(NamedTuple):
 def parse_shape_file(data: bytes) -> ImportedShapes:
     """Raise `InputError` unless the file has at least one shape, and all are valid."""
     try:
-        features = list(_generate_features(data))
+        features = [feature for document in _read_documents(data) for feature in _generate_features(document)]
     except (
         BadZipFile,
         EOFError,
@@ -83,7 +84,8 @@ def parse_shape_file(data: bytes) -> ImportedShapes:
 
 
 def _clean_text(text: str) -> str:
-    return " ".join("".join(c if c.isprintable() else " " for c in text).split())
+    text = text.replace("\u00ad", "")  # A soft hyphen is invisible, and U+200D joins the parts of an emoji.
+    return " ".join("".join(c if c.isprintable() or c == "\u200d" else " " for c in text).split())
 
 
 def _create_shape(feature: _Feature) -> Shape:
@@ -108,18 +110,27 @@ def _select_kind(feature: _Feature, name: str, geometry: Geometry) -> ShapeKind:
     return ShapeKind.LAST_SEEN if _LAST_SEEN_PATTERN.search(name) else ShapeKind.REFERENCE
 
 
+def _read_documents(data: bytes) -> Iterator[bytes]:
+    """Yield `data`, or each .kml file if it is a ZIP archive."""
+    if not data.startswith(b"PK"):
+        yield data
+        return
+    with ZipFile(BytesIO(data)) as archive:
+        names = [name for name in archive.namelist() if _KML_NAME_PATTERN.fullmatch(name)]
+        if not names:
+            raise ValueError("the archive has no .kml file")
+        remaining_bytes = UPLOAD_BYTES_MAX
+        for name in names:
+            with archive.open(name) as file:
+                document = file.read(remaining_bytes + 1)
+            if (remaining_bytes := remaining_bytes - len(document)) < 0:
+                raise ValueError(f"its KML exceeds {UPLOAD_BYTES_MAX} bytes")
+            yield document
+
+
 def _generate_features(data: bytes) -> Iterator[_Feature]:
     if not data.strip():
         raise ValueError("it is empty")
-    if data.startswith(b"PK"):
-        with ZipFile(BytesIO(data)) as archive:
-            names = [name for name in archive.namelist() if name.lower().endswith(".kml")]
-            if not names:
-                raise ValueError("the archive has no .kml file")
-            with archive.open(names[0]) as file:
-                data = file.read(UPLOAD_BYTES_MAX + 1)
-        if len(data) > UPLOAD_BYTES_MAX:
-            raise ValueError(f"{names[0]} exceeds {UPLOAD_BYTES_MAX} bytes")
     if not re.match(rb"[\s\0\xef\xbb\xbf\xfe\xff]*<", data):
         return _generate_geojson_features(json.loads(data))
     root = ElementTree.fromstring(data.lstrip())
@@ -186,12 +197,22 @@ def _generate_gpx_features(root: Element) -> Iterator[_Feature]:
             )
 
 
+def _parse_kml_position(text: str) -> list[float]:
+    """Further numbers mean a decimal comma or a missing space, and would give a wrong position."""
+    numbers = text.rstrip(",").split(",")
+    if len(numbers) not in (2, 3):
+        raise ValueError(f"position {text!r:.60} is not LONGITUDE,LATITUDE[,ALTITUDE] with decimal points")
+    return list(map(float, numbers[:2]))
+
+
 def _parse_placemark(placemark: Element) -> _Feature | None:
     def parse_paths(element: Element, pattern: str) -> list[list[list[float]]]:
         texts = (re.sub(r"\s*,\s*", ",", child.text or "") for child in element.iterfind(pattern))
-        return [[list(map(float, item.split(",")[:2])) for item in text.split()] for text in texts]
+        return [list(map(_parse_kml_position, text.split())) for text in texts]
 
-    name, kind = placemark.findtext("name"), placemark.findtext("ExtendedData/Data[@name='kind']/value")
+    fields = {item.get("name", "").lower(): item.text for item in placemark.iter("SimpleData")}  # From a GIS.
+    name = placemark.findtext("name") or fields.get("title") or fields.get("name")
+    kind = placemark.findtext("ExtendedData/Data[@name='kind']/value")
     polygons = [
         parse_paths(polygon, "outerBoundaryIs//coordinates")
         + parse_paths(polygon, "innerBoundaryIs//coordinates")

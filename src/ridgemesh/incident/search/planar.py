@@ -90,7 +90,9 @@ def _parse_figure(geojson: Any) -> Any:
     ) as error:
         raise InputError(f"its geometry is not valid: {error!s:.100}") from error
     coordinates = shapely.get_coordinates(figure)
-    if figure.is_empty or not (np.abs(coordinates) <= (180, 90)).all():
+    if figure.is_empty:
+        raise InputError("it has no coordinates")
+    if not (np.abs(coordinates) <= (180, 90)).all():
         raise InputError("its coordinates are not WGS 84 degrees, with the longitude first")
     if np.ptp(coordinates, axis=0).max() > EXTENT_DEGREES_MAX:
         raise InputError(f"it extends over more than {EXTENT_DEGREES_MAX} degrees")
