@@ -1,6 +1,6 @@
 """Simulate each CASE under field conditions, and print every seed's figures and their targets.
 
-Exits 1 if a target is missed or a run fails. docs/reference/field-benchmark.md describes the cases.
+Exits 1 if a target is missed or a run fails. docs/reference/testbed.md describes the groups of cases.
 """
 
 import json

@@ -1,8 +1,24 @@
-"""Checks the promises on machines whose power is cut from outside. docs/reference/cluster.md has the steps.
+"""Checks the promises on machines whose power is cut from outside.
 
 Keys and API tokens come from a public seed, so use an isolated network.
 
-Run: PYTHONPATH=tests uv run python benchmarks/power_loss.py COMMAND
+The ports are 7000 to 7300. In this example, host0 keeps its power:
+
+\b
+    P="env PYTHONPATH=tests python benchmarks/power_loss.py"
+    $P serve >serve.json & echo $! >serve.pid                # host0
+    $P provision host0 nodes gateway0                        # host1, once
+    $P provision host0 nodes gateway1                        # host2, once
+    $P provision host0 nodes relay{0..2}                     # host3, once
+    $P provision host0 nodes coordinator0 handheld{0..11}    # host4, once
+    $P provision host0 nodes outsider0 handheld{12..23}      # host5, once
+    $P boot host0 nodes &                                    # host1 to host5, after each power loss too
+    $P load record.jsonl 1080 --messages-per-hour 300 \\
+        {coordinator0,handheld{0..11}}=host4 {outsider0,handheld{12..23}}=host5    # host0
+    kill "$(cat serve.pid)"                                  # host0
+
+Cut the power only while `load` is sending, because it reads every endpoint at the end. Restart a machine
+within 120 s, or the replies that it missed can be reported as P5 violations.
 """
 
 import asyncio

@@ -2,7 +2,7 @@
 
 [Cells](study-scheduled-cells.md) carry 3,600 messages an hour with random frequencies and 15,100 with a plan, so the plan is as important as the protocol. The study's model computed it once, from a survey that cost nothing.
 [Cells by default](cells-by-default.md) later replaced the start and the revisions below, and removed `--plan-cells`.
-The product must learn the survey over the air, choose a planner, deliver the plan while contention is overloaded, and follow failures. [The manual](../docs/internals/cell-planning.md) has the result.
+The product must learn the survey over the air, choose a planner, deliver the plan while contention is overloaded, and follow failures. [The manual](../docs/internals/cells.md#planning) has the result.
 
 *Model* figures are from `benchmarks/studies/scheduled_cells` with 8 frequencies, on the tuning seeds 825-848. Its design `realistic` has the audit's slow hosts, longer headers and poorer survey.
 A *ratio* compares the geometric mean of the late share in 48 runs at 11,000/h. Its noise is about 0.07, and 0.9 is about 3% of capacity. *Simulator* figures run the product, with the testbed's modem.

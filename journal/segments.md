@@ -4,7 +4,7 @@ A search manager needs to give a team its ground, see what was swept, and know w
 
 ## State
 
-Shapes, people, clues, the briefing, photos and log lines are kinds of [versioned record](../docs/internals/records.md). They needed no table, no migration and no entry type of the incident log.
+Shapes, people, clues, the briefing, photos and log lines are kinds of [versioned record](../docs/internals/incident-log.md#versioned-records). They needed no table, no migration and no entry type of the incident log.
 The cost is that a list decodes every record of its kind. That is acceptable at 500 shapes and 600 people.
 
 ## Sending an outline

@@ -22,3 +22,16 @@ covered area count now.
 A capacity search for each of 28 relays would take 28 times as long. `capacity` ranks the relays by the balance of hop counts, and simulates
 the first three. Each starts one resolution step above the best so far, so a loser costs one run. The maximum of three noisy searches is biased
 upward, and a relay outside the first three is never tried; `--uplink-candidates` widens the search.
+
+## The method as built
+
+`--link-budget-db` is the transmit power plus both antenna gains, minus the receiver's sensitivity. Its default of 146 stands for 14 dBm and -132 dBm.
+A link's margin is that budget minus the free-space loss, `--handheld-loss-db` at each handheld, and the diffraction loss of one equivalent knife edge on an earth of 4/3 radius, plus about 10 dB on an
+obstructed path. The scenario has every link above 0 dB. Areas without elevations obstruct no link.
+
+| Part of the page | Definition |
+| --- | --- |
+| Coverage | The cells, on a grid of 30,000, where a handheld has a route to a gateway with 6 dB on every link |
+| Weak links | The links below 12 dB on each relay's cheapest route |
+| Best next relay sites | The highest point of each of 144 blocks, with a 10 m antenna and 8 dB to a connected site. The best connects the most radios, and then the most area. |
+| Best next gateway sites | The relays that connect the most handhelds, and then best balance the hops among the gateways |

@@ -9,7 +9,7 @@ At d6b62f8c the only abstraction was a message, so a node inferred shared state 
 - An SOS was reopened by nobody: each node derived that from failed copies and contact times, so it sent nothing and the field never learned of it. A reopening was an acknowledgement whose text was not empty, with a count in the text to defeat deduplication.
 - All record types and nearly all notice codes were taken, and each new field needed two columns and a checksum.
 
-Eight strict expected failures of these causes pass now. [The manual](../docs/internals/records.md) has the result; this entry has the choices.
+Eight strict expected failures of these causes pass now. [The manual](../docs/internals/incident-log.md#versioned-records) has the result; this entry has the choices.
 
 ## The version of a value
 

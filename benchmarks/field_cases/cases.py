@@ -1,4 +1,4 @@
-"""The cases of `benchmarks/field.py` and their targets. docs/reference/field-benchmark.md describes each."""
+"""The cases of `benchmarks/field.py` and their targets. Each builder describes its scenario."""
 
 import math
 from collections.abc import Callable, Mapping

@@ -1,4 +1,4 @@
-"""The cases at the system's limits, and their targets. docs/reference/field-benchmark.md describes each."""
+"""The cases at the system's limits, and their targets. Each builder describes its scenario."""
 
 import math
 from functools import partial

@@ -37,29 +37,32 @@ _NONCE = struct.Struct(">QI")  # challenger's boot id and clock
 
 
 class MessageType(IntEnum):
-    """The first byte of a plaintext. docs/internals/member-channel.md has the layouts."""
+    """The first byte of a plaintext. Only gateways send the types 0 to 10 and 32.
 
-    REPLICATE = 0
-    REPLICATE_ACK = 1
-    CATCH_UP_REQUEST = 2
-    CATCH_UP_RECORDS = 3
-    RESTARTED = 4
-    PATH_OWNER = 5
-    PATH_TAKEN = 6
-    ANNOUNCE = 7
-    ANNOUNCE_QUERY = 8
-    OUTSIDER_CONTACT = 9
-    OBSERVATIONS = 10
-    DELIVERY = 11
-    DELIVERY_RESULT = 12
-    ANNOUNCE_SLOT = 13
-    GROUP = 14
-    HEALTH = 15
-    PLAN = 29
-    MESH_TIME = 30
-    TRACE = 31
-    RADIO = 32
-    INCIDENT = 48  # Claims of leases. docs/internals/incident-log.md has the layouts.
+    A number after a field is its size in bytes. A handheld or a node is a short address of 2.
+    """
+
+    REPLICATE = 0  # sequence 4, records (table 1, key 16, lifetime 1, attributes 2)
+    REPLICATE_ACK = 1  # sequence 4
+    CATCH_UP_REQUEST = 2  # bucket 2
+    CATCH_UP_RECORDS = 3  # bucket 2, index 1, next bucket 2, records
+    RESTARTED = 4  # No content.
+    PATH_OWNER = 5  # handheld, nonce 12, serving gateway, lifetime 1
+    PATH_TAKEN = 6  # handheld
+    ANNOUNCE = 7  # handheld, emission time 4, is published 1, signature 64, 01 if it is unsolicited
+    ANNOUNCE_QUERY = 8  # handheld
+    OUTSIDER_CONTACT = 9  # handheld, age 2, age of a contact with a non-stock client 2
+    OBSERVATIONS = 10  # is online 1, lifetime 1, listing relay, pairs of handheld and age 4
+    DELIVERY = 11  # origin, id 4, flags 1, hop count 1, optional log record, radio packet
+    DELIVERY_RESULT = 12  # id 4, destination, result 1, retry delay 1
+    ANNOUNCE_SLOT = 13  # Empty as a request. The response is a delay 4, in units of 5 ms.
+    GROUP = 14  # A broadcast.
+    HEALTH = 15  # Defined in node/health/.
+    PLAN = 29  # Defined in node/planning/messages.py.
+    MESH_TIME = 30  # monotonic time 8. The response adds timebase id 4 and mesh time 8.
+    TRACE = 31  # target, requester. The response has the target, and its route or report.
+    RADIO = 32  # Defined in radio/routing/peers.py.
+    INCIDENT = 48  # Claims of leases, defined in incident/leases.py.
     LOG = 49  # The incident log: between coordinators, and between one and a gateway's store.
 
 

@@ -1,4 +1,4 @@
-"""Registers the routes that docs/reference/search.md describes."""
+"""Registers the routes of the search tools, described in docs/reference/api.md."""
 
 from collections.abc import Callable
 from pathlib import Path

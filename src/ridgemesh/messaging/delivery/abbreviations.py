@@ -3,7 +3,6 @@
 The recipient completes the time from its clock, and a position from the sender's newest one. The envelope's
 tag covers the whole record, so a wrong completion fails authentication. The recipient then answers with
 `REJECTION`, and gets the whole record. Abbreviations are never stored.
-docs/internals/messaging.md has the layouts.
 """
 
 import math

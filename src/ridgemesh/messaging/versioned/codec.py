@@ -1,6 +1,6 @@
 """The one encoding of records, for the radio, the incident log and the disk.
 
-It is the MessagePack array [base sequence, writers, record...]. docs/internals/records.md has the layout.
+It is the MessagePack array [base sequence, writers, record...]. docs/internals/incident-log.md has more.
 """
 
 from collections.abc import Sequence

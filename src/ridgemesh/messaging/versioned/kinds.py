@@ -1,4 +1,4 @@
-"""The kinds of record and their fields. docs/internals/records.md lists them too."""
+"""The kinds of record and their fields."""
 
 from enum import IntEnum
 

@@ -1,6 +1,6 @@
 """A coordinator's part in planning: whether it is the planner, when it plans, and the delivery of shares.
 
-docs/internals/cell-planning.md has the rules.
+docs/internals/cells.md has the rules.
 """
 
 import math

@@ -1,4 +1,4 @@
-"""Where the time to proof goes. docs/reference/report-format.md defines each field."""
+"""Where the time to proof goes. docs/reference/scenario-format.md defines each field."""
 
 import math
 from collections import Counter, defaultdict

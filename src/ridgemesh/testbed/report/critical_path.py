@@ -3,7 +3,7 @@
 Packets are encrypted, so a message gets the last packet of its flow that arrived before it was shown or
 proven. From there the path leads back along the first copy that each node decoded. The steps of a path always
 add up to the message's time, even if two messages of one flow exchange their packets.
-docs/reference/report-format.md defines the phases and the causes.
+docs/reference/scenario-format.md defines the phases and the causes.
 """
 
 from collections import defaultdict

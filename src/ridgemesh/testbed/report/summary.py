@@ -1,4 +1,4 @@
-"""The figures of a run. docs/reference/report-format.md defines each field."""
+"""The figures of a run. docs/reference/scenario-format.md defines each field."""
 
 import math
 from bisect import bisect_left
