@@ -1,5 +1,6 @@
 """An emergency is neither hidden, acknowledged by accident nor lost before the node has it."""
 
+import re
 import time
 
 import pytest
@@ -91,6 +92,24 @@ def test_unsaved_sos_is_shown_in_every_view_and_survives_a_reload(start_node, op
     page.unroute_all(behavior="wait")
     expect(page.locator("#alerts")).not_to_contain_text("has not reached this node yet")
     assert [alert["location"]["lat"] for alert in client.list_sos_alerts()] == [46.55832]
+
+
+def test_guest_without_the_key_raises_the_alarm_until_it_is_silenced(start_node, open_console):
+    _, client = start_node("Base")
+    page, status = open_console(client), client.get_status()
+    alert = {"kind": "guest_emergency", "call_sign": "Guest 7", "text": "Renew that guest now."}
+    alert |= {"location": {"lat": 46.55832, "lon": 7.83521}, "fix_age_s": 3 * 3600 + 60}
+    page.route("**/api/v1/status", lambda route: route.fulfill(json=status))
+    for _ in range(2):  # The second emergency of a guest is not silenced by the first.
+        status["membership"]["alerts"] = [alert]
+        for text in "SOS from Guest 7", "32T MS 10719 56742", "fix 3 h ago":
+            expect(page.locator(".alarm")).to_contain_text(text)
+        expect(page).to_have_title(re.compile("^SOS!"))
+        click_button(page, "Silence")
+        expect(page).not_to_have_title(re.compile("^SOS!"))
+        expect(page.locator("#alerts .danger")).to_contain_text("SOS from Guest 7")
+        status["membership"]["alerts"] = []
+        expect(page.locator("#alerts")).to_be_empty()
 
 
 def test_click_survives_a_change_of_its_banner(start_node, open_console, tmp_path):

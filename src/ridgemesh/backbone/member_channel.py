@@ -37,7 +37,7 @@ _NONCE = struct.Struct(">QI")  # challenger's boot id and clock
 
 
 class MessageType(IntEnum):
-    """The first byte of a plaintext. Only gateways send the types 0 to 10 and 32.
+    """The first byte of a plaintext. Only gateways send the types 0 to 10, 32 and 33.
 
     A number after a field is its size in bytes. A handheld or a node is a short address of 2.
     """
@@ -62,6 +62,7 @@ class MessageType(IntEnum):
     MESH_TIME = 30  # monotonic time 8. The response adds timebase id 4 and mesh time 8.
     TRACE = 31  # target, requester. The response has the target, and its route or report.
     RADIO = 32  # Defined in radio/routing/peers.py.
+    DISTRESS = 33  # guest, encrypted fix. From a gateway to the coordinators.
     INCIDENT = 48  # Claims of leases, defined in incident/leases.py.
     LOG = 49  # The incident log: between coordinators, and between one and a gateway's store.
 

@@ -31,6 +31,7 @@ from ridgemesh.crypto.certificate_store import CertificateStore
 from ridgemesh.crypto.command_key import ACCEPTED_GENERATION_COUNT, CommandKeyRecord
 from ridgemesh.crypto.register import Register
 from ridgemesh.crypto.roster import MEMBER_COUNT_MAX, SIGNER_COUNT_MAX, Member, ProofKey, Role, Roster
+from ridgemesh.crypto.roster_format import NAME_BYTES_MAX
 from ridgemesh.crypto.statement import CommandGrant, CommandKey, StatementHead, join_certificates
 from ridgemesh.crypto.statement_store import StatementStore
 
@@ -66,6 +67,7 @@ class CertifiedRoster(Roster):
         self.accepted_epoch_min = 0  # That of the oldest district key that the node accepts.
         self.get_utc_s: Callable[[], float] = lambda: 0.0  # A relay has no clock.
         self.requested_call_sign = ""  # Until the handheld has sent its lookup.
+        self.absent_call_sign = ""  # That of the last lookup for which a gateway has no member.
         self._has_archive = has_archive
         self._suspension_ends_s: OrderedDict[int, float] = OrderedDict()  # By short address.
         self._missing_addresses: set[int] | None = None
@@ -102,6 +104,12 @@ class CertifiedRoster(Roster):
             self._missing_addresses = None
 
     def request_call_sign(self, call_sign: str) -> bool:
+        """A gateway's negative answer replaces one request."""
+        if call_sign == self.absent_call_sign:
+            self.absent_call_sign = ""
+            return False
+        if len(call_sign.encode(errors="replace")) > NAME_BYTES_MAX:
+            return False
         if self.get_role(self.own_short_address) is Role.HANDHELD:
             self.requested_call_sign = call_sign
         return bool(self.requested_call_sign)

@@ -53,6 +53,10 @@ def resolve_address(name: str, roster: Roster | None) -> bytes:
     return matches[0].address
 
 
+def has_call_sign(name: str, roster: Roster) -> bool:
+    return bool(_list_devices(name, roster))
+
+
 def resolve_all_addresses(name: str, roster: Roster | None) -> set[bytes]:
     """Return the address of each device that has had the call sign `name`, or else `resolve_address`."""
     devices = _list_devices(name, roster) if roster else []

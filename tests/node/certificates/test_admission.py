@@ -94,6 +94,20 @@ def test_handheld_without_a_gateway_asks_the_sender_for_its_certificate():
     wait_for_proof(district, node, node.send_text(district.nodes["handheld1"].address, "Hello"), 180)
 
 
+def test_call_sign_that_the_gateway_lacks_is_refused_without_another_lookup():
+    district = create_district(["handheld0"])
+    roster = district.get_roster("handheld2")
+    with pytest.raises(InputError, match="try again in a minute"):
+        resolve_address("Nobody", roster)
+    district.nodes["handheld2"].host.schedule_timer()
+    district.simulation.advance_time(30)
+    with pytest.raises(InputError) as error:
+        resolve_address("Nobody", roster)
+    assert "try again" not in str(error.value) and not roster.requested_call_sign
+    with pytest.raises(InputError, match="try again in a minute"):  # It may have been added since.
+        resolve_address("Nobody", roster)
+
+
 def test_unknown_call_sign_is_fetched_for_the_next_attempt():
     district = create_district(["handheld0"])
     district.publish_changes()

@@ -9,11 +9,16 @@ from ridgemesh.core.payloads import COMMAND_ADDRESS
 from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.crypto.certificate import parse_certificate
 from ridgemesh.incident.sos import SosService
-from ridgemesh.messaging.model import MessageStatus
+from ridgemesh.messaging.delivery.command_keys import CommandKeys
+from ridgemesh.messaging.model import Location, MessageStatus
+from ridgemesh.messaging.store.positions import Position
 from ridgemesh.node.certificates import gateway
+from ridgemesh.node.certificates.distress import decrypt_fix, encrypt_own_fix
 from ridgemesh.node.certificates.relay import DISTRESS_GAP_S
 from ridgemesh.node.updates.key_schedule import KEY_RETIREMENT_AGE_S
 from ridgemesh.node.updates.messages import UpdateType
+
+LOCATION = Location(46.55832, 7.83521, 2061, 8)
 
 
 def create_expired_guest(name="handheld0", **options):
@@ -113,6 +118,39 @@ def test_sos_without_the_key_raises_an_alert_and_follows_the_renewal(options, na
     simulation.wait_until(lambda: list_sos_alerts(coordinator), 2 * timeout_s)
     simulation.wait_until(lambda: district.get_admission(name)["state"] == "guest", 300)
     assert list_alerts(coordinator) == []
+
+
+def send_sos_with_fix(node, fix_age_s):
+    position = Position(node.address, LOCATION, node.host.get_utc_s() - fix_age_s)
+    call_node(node, SosService(node.node.messenger).send_alert, position)
+
+
+@pytest.mark.parametrize("name", ["handheld0", "handheld2"])
+def test_alert_of_an_sos_without_the_key_has_its_position_at_every_coordinator(name):
+    district, node, _ = create_expired_guest(name, coordinator_count=2)
+    simulation = district.simulation
+    district.revoke_members()
+    simulation.advance_time(KEY_RETIREMENT_AGE_S + 300)
+    send_sos_with_fix(node, 600)
+    simulation.advance_time(120)
+    for coordinator in simulation.coordinators:
+        (alert,) = coordinator.get_node_status()["membership"]["alerts"]
+        assert Location(**alert["location"]) == LOCATION
+        assert alert["fix_age_s"] == pytest.approx(720, abs=30)
+
+
+def test_fix_is_accepted_only_unaltered_and_from_its_guest():
+    district, node, guest = create_expired_guest()
+    send_sos_with_fix(node, 5)
+    context = node.node.messenger.context
+    envelope = encrypt_own_fix(context, CommandKeys(context))
+    keys = CommandKeys(district.nodes["coordinator0"].node.messenger.context)
+    other = district.issuer.roster.get_member(district.get_short_address("handheld2"))
+    assert decrypt_fix(keys, guest, envelope) == (LOCATION, pytest.approx(5, abs=1))
+    assert decrypt_fix(keys, other, envelope) is None
+    assert decrypt_fix(keys, guest, envelope[:-1] + bytes([envelope[-1] ^ 1])) is None
+    assert decrypt_fix(keys, guest, b"") is None
+    assert not any(key.decrypt_envelope(envelope) for key in keys.generate_receive_keys(guest))
 
 
 def test_forged_distress_raises_no_alert_and_is_forwarded_at_a_bounded_rate():

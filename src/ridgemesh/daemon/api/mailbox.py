@@ -1,13 +1,15 @@
 """Translation between the API's JSON objects and an endpoint's messenger."""
 
+import asyncio
 import json
 from collections.abc import Callable, Iterator, Mapping
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from dataclasses import fields
 from typing import TYPE_CHECKING, Any
 
 from ridgemesh.core.errors import InputError, NotFoundError
 from ridgemesh.core.ports import ModemPort
+from ridgemesh.crypto.certified_roster import CertifiedRoster
 from ridgemesh.crypto.roster import Role, Roster
 from ridgemesh.custody.wire import CustodyStatus
 from ridgemesh.daemon.api.validation import parse_hexadecimal
@@ -39,10 +41,14 @@ from ridgemesh.messaging.model import (
     RequestKey,
     TypedPayload,
 )
-from ridgemesh.node.names import format_call_sign, resolve_address
+from ridgemesh.node.names import format_call_sign, has_call_sign, resolve_address
 
 if TYPE_CHECKING:
     from ridgemesh.node.endpoint import EndpointNode
+
+CALL_SIGN_LOOKUP_TIMEOUT_S = 15.0  # The console abandons a request after 20 s.
+
+_LOOKUP_POLL_INTERVAL_S = 0.2
 
 _ANSWER_TEXTS = {None: "Not available", 0: "Present"}
 _PAYLOAD_LABELS: dict[int, str] = {
@@ -171,6 +177,20 @@ class Mailbox:
         self._driver = driver
         self._roster = roster
         self._modem = modem
+
+    async def fetch_recipient(self, name: str) -> None:
+        """At a handheld with a gateway, wait for the lookup of `name` if that is an unknown call sign."""
+        roster = self._roster
+        if not (isinstance(roster, CertifiedRoster) and self.messenger.context.network.has_uplink):
+            return
+        with self.open_submission() as now_s, suppress(InputError):
+            resolve_address(name, roster)  # Its failure requests the lookup.
+            return
+        deadline_s = now_s + CALL_SIGN_LOOKUP_TIMEOUT_S * (roster.requested_call_sign == name)
+        while self._driver.get_time_s() < deadline_s:
+            if roster.absent_call_sign == name or has_call_sign(name, roster):
+                return
+            await asyncio.sleep(_LOOKUP_POLL_INTERVAL_S)
 
     def send_message(self, request: Mapping[str, Any]) -> OutboxRecord:
         """Commit a `SendRequest`, whose field types have been checked, to the outbox."""

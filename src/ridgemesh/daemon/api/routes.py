@@ -109,7 +109,10 @@ class NodeApi:
 
     async def _send_message(self, request: Request) -> OutboxRecord:
         values = parse_body(request, SendRequest)
-        return self._get_mailbox().send_message(values)
+        mailbox = self._get_mailbox()
+        if "to" in values:
+            await mailbox.fetch_recipient(values["to"])
+        return mailbox.send_message(values)
 
     async def _get_outbox_message(self, request: Request, message_id: str) -> OutboxRecord:
         mailbox = self._get_mailbox()

@@ -43,11 +43,11 @@ class CommandKeys:
         roster = self._context.roster
         return bool(roster and not roster.get_command_key() and roster.list_short_addresses(Role.COORDINATOR))
 
-    def get_send_key(self) -> MessageKey:
+    def get_send_key(self, recipient: bytes = COMMAND_RECIPIENT) -> MessageKey:
         """Without a command key, the result only salts an id, and each later attempt states that salt."""
         assert self._context.roster is not None
         record = self._context.roster.get_command_key()
-        return self._derive_send_key(record.public_key) if record else self._get_legacy_key(0)
+        return self._derive_send_key(record.public_key, recipient) if record else self._get_legacy_key(0)
 
     def find_salt(self, message: OutboxMessage, canonical_message: bytes) -> bytes | None:
         """Return the salt of the id of `message`, which is for `command` and may predate its current key."""
@@ -56,14 +56,16 @@ class CommandKeys:
                 return key.salt
         return None
 
-    def generate_receive_keys(self, sender: Member) -> Iterator[MessageKey]:
+    def generate_receive_keys(
+        self, sender: Member, recipient: bytes = COMMAND_RECIPIENT
+    ) -> Iterator[MessageKey]:
         """Yield the keys with which `sender` may have written to `command`, the most likely first."""
         roster = self._context.roster
         assert roster is not None
         for private_key in self._get_private_keys(
             roster.get_fingerprint(), roster.count_accepted_generations()
         ):
-            yield self._get_key(private_key, sender.public_key, sender.address, COMMAND_RECIPIENT)
+            yield self._get_key(private_key, sender.public_key, sender.address, recipient)
 
     def get_outbound_key(self, recipient: Member) -> MessageKey:
         """Return the key with which this coordinator transmits a message from `command`."""
@@ -73,8 +75,8 @@ class CommandKeys:
         """Return the key with which `coordinator` transmits a message from `command` to this node."""
         return self._get_key(self._own_key, coordinator.public_key, COMMAND_RECIPIENT, self._own_address)
 
-    def _derive_send_key(self, public_key: bytes) -> MessageKey:
-        return self._get_key(self._own_key, public_key, self._own_address, COMMAND_RECIPIENT)
+    def _derive_send_key(self, public_key: bytes, recipient: bytes = COMMAND_RECIPIENT) -> MessageKey:
+        return self._get_key(self._own_key, public_key, self._own_address, recipient)
 
     def _generate_used_keys(self, legacy_generation: int) -> Iterator[MessageKey]:
         roster = self._context.roster

@@ -3,6 +3,7 @@
 import math
 from contextlib import suppress
 
+from ridgemesh.backbone.member_channel import MessageType
 from ridgemesh.core.errors import InputError, MalformedPacketError, StorageError
 from ridgemesh.core.payloads import COMMAND_ADDRESS
 from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
@@ -117,6 +118,10 @@ class CertifiedGatewayNode(CertifiedRouterNode, GatewayNode):
         ):
             return
         if not roster.get_key_recipient(distress.guest):
+            if distress.encrypted_fix:
+                content = distress.guest.to_bytes(2) + distress.encrypted_fix
+                coordinators = roster.list_short_addresses(Role.COORDINATOR)
+                self.boundary.channel.send_to_members(coordinators, MessageType.DISTRESS, content, now_s)
             self.updater.alerts.record_guest_emergency(distress.guest, router, now_s)
         elif router != self._short_address:
             self._answer_lookup(router, distress.guest, distress.fingerprint, now_s)
@@ -179,9 +184,13 @@ class CertifiedGatewayNode(CertifiedRouterNode, GatewayNode):
                 for address, fingerprint in items:
                     self._answer_lookup(handheld, address, fingerprint, now_s)
             case CallSignLookup(call_sign) if roster.get_member(handheld):
+                member = None
                 with suppress(InputError):
-                    if member := roster.find_member(resolve_address(call_sign, roster)):
-                        self._answer_lookup(handheld, member.short_address, 0, now_s)
+                    member = roster.find_member(resolve_address(call_sign, roster))
+                if member:
+                    self._answer_lookup(handheld, member.short_address, 0, now_s)
+                else:
+                    self._send_notice(handheld, payload, False, now_s)
 
     def _answer_lookup(self, handheld: int, address: int, fingerprint: int, now_s: float) -> None:
         roster = self.updater.roster

@@ -15,7 +15,9 @@ from ridgemesh.crypto.roster import Member, Role
 from ridgemesh.custody.handheld import HandheldCustody
 from ridgemesh.custody.wire import CustodyStatus, Receipt, parse_custody_payload
 from ridgemesh.incident.assignments import read_team_names
+from ridgemesh.messaging.delivery.command_keys import CommandKeys
 from ridgemesh.messaging.model import COMMAND_RECIPIENT
+from ridgemesh.node.certificates.distress import encrypt_own_fix
 from ridgemesh.node.certificates.packets import (
     LOOKUP_ITEM_COUNT_MAX,
     CallSignLookup,
@@ -66,6 +68,7 @@ class CertifiedHandheldNode(HandheldNode):
         self._forwarding_allowed_s = now_s  # Of another member's certificate.
         self._custody_neighbor = 0  # The handheld that this one has last heard about bundles.
         super().__init__(context, now_s)
+        self._radio_updates.encrypt_own_fix = self._encrypt_own_fix
         self._key_epoch = self._boot_key_epoch = self.updater.membership.key_epoch
         self._fetch_members(partial(read_team_names, self.messenger.context), now_s)
         self._fetch_members(self._list_coordinators, now_s)
@@ -87,6 +90,11 @@ class CertifiedHandheldNode(HandheldNode):
                         and packet.destination != self._short_address
                     ):
                         self._overhear_packet(packet, now_s)
+
+    def _encrypt_own_fix(self) -> bytes:
+        with suppress(StorageError):
+            return encrypt_own_fix(self.messenger.context, CommandKeys(self.messenger.context))
+        return b""
 
     def _overhear_packet(self, packet: Packet, now_s: float) -> None:
         """Take a certificate from the answer to another handheld. Its signature authenticates it."""
@@ -265,6 +273,8 @@ class CertifiedHandheldNode(HandheldNode):
                     self._schedule_lookups(self._lookup_allowed_s)
             case TeammateHint(addresses) if packet.source == UPLINK_ADDRESS:
                 self._fetch_members(lambda: list(map(self.updater.roster.get_member, addresses)), now_s)
+            case CallSignLookup(call_sign) if packet.source == UPLINK_ADDRESS:
+                self.updater.roster.absent_call_sign = call_sign
             case Lookup(((address, known),)) if address == self._short_address and known != fingerprint:
                 self._present_certificate(packet, now_s)
             case CertificateVerdict(judged, _) if packet.source == UPLINK_ADDRESS and judged != fingerprint:

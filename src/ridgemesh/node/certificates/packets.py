@@ -8,6 +8,7 @@ from ridgemesh.core.sizes import SIGNATURE_BYTES
 from ridgemesh.crypto.certificate import CERTIFICATE_BYTES_MAX, RefusalCause
 from ridgemesh.crypto.roster import Roster
 from ridgemesh.crypto.roster_format import NAME_BYTES_MAX
+from ridgemesh.node.certificates.distress import ENCRYPTED_FIX_BYTES_MAX
 from ridgemesh.radio.wire.addresses import encode_addresses, parse_addresses
 
 LOOKUP_ITEM_COUNT_MAX = 4
@@ -28,6 +29,8 @@ class Lookup(NamedTuple):
 
 
 class CallSignLookup(NamedTuple):
+    """A gateway returns it if no member has that call sign."""
+
     call_sign: str
 
 
@@ -50,6 +53,7 @@ class Distress(NamedTuple):
     guest: int
     fingerprint: int  # Of the certificate that the router has, or 0.
     signature: bytes  # The guest's, of `encode_distress`.
+    encrypted_fix: bytes = b""
 
 
 CertificatePayload = Presentation | Lookup | CallSignLookup | CertificateVerdict | TeammateHint | Distress
@@ -74,7 +78,7 @@ def encode_certificate_payload(payload: CertificatePayload) -> bytes:
         case CertificateVerdict(fingerprint, refusal):
             body = bytes([fingerprint, refusal or 0])
         case Distress():
-            body = _DISTRESS.pack(*payload)
+            body = _DISTRESS.pack(*payload[:-1]) + payload.encrypted_fix
     return bytes([_TYPES.index(type(payload))]) + body
 
 
@@ -91,6 +95,6 @@ def parse_certificate_payload(data: bytes) -> CertificatePayload:
         return CertificateVerdict(body[0], RefusalCause(body[1]) if body[1] else None)
     if payload_type is TeammateHint and 0 < len(body) <= 2 * HINT_COUNT_MAX and len(body) % 2 == 0:
         return TeammateHint(parse_addresses(body))
-    if payload_type is Distress and len(body) == _DISTRESS.size:
-        return Distress._make(_DISTRESS.unpack(body))
+    if payload_type is Distress and 0 <= len(body) - _DISTRESS.size <= ENCRYPTED_FIX_BYTES_MAX:
+        return Distress._make((*_DISTRESS.unpack_from(body), body[_DISTRESS.size :]))
     raise MalformedPacketError(f"certificate packet has type {data[:1].hex()!r} and {len(data)} bytes")

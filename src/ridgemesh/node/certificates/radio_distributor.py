@@ -8,6 +8,7 @@ import math
 from collections.abc import Callable
 
 from ridgemesh.core.sizes import SIGNATURE_BYTES
+from ridgemesh.node.certificates.distress import ENCRYPTED_FIX_BYTES_MAX
 from ridgemesh.node.certificates.packets import encode_distress
 from ridgemesh.node.updates.messages import (
     CERTIFICATE_OFFSET,
@@ -16,10 +17,12 @@ from ridgemesh.node.updates.messages import (
     REQUEST,
     UpdateMessage,
     UpdateType,
+    compute_payload_bytes_max,
 )
 from ridgemesh.node.updates.radio_distributor import RadioDistributor
 from ridgemesh.node.updates.updater import OFFER_MARK
 
+_FIX_OFFSET = NONCE_BYTES + SIGNATURE_BYTES  # In a distress frame.
 _EMERGENCY_WINDOW_S = 3.0
 _DISTRESS_GAP_S = 12.0
 _PROBE_DELAY_S = 8.0  # A handheld that has the key has joined by then.
@@ -28,8 +31,9 @@ _PROBE_DELAY_S = 8.0  # A handheld that has the key has joined by then.
 class CertificateDistributor(RadioDistributor):
     """A handheld that is cut off asks for the key first. Every other node asks for the statement first."""
 
-    # A router sets it. The arguments are the guest's short address, its signature and `now_s`.
-    report_distress: Callable[[int, bytes, float], None] | None = None
+    # A router sets it. The arguments are the guest's short address, signature and fix, and `now_s`.
+    report_distress: Callable[[int, bytes, bytes, float], None] | None = None
+    encrypt_own_fix: Callable[[], bytes] | None = None  # A handheld sets it.
     _offer_offset: int | None = None  # In the own certificate, which the server has demanded.
     _has_failed_grant = False  # The short address may be another's by now, as the statement would show.
     _unknown_member = 0  # Requests ask for its certificate, to read its grant, broadcast or bundle.
@@ -85,7 +89,7 @@ class CertificateDistributor(RadioDistributor):
             case UpdateType.CERTIFICATE_CHUNK if not is_addressed and sender == self._certificate_server:
                 self._updater.receive_certificate_chunk(self._unknown_member, message.payload, now_s)
             case UpdateType.DISTRESS if (
-                is_addressed and len(message.payload) == NONCE_BYTES + SIGNATURE_BYTES
+                is_addressed and 0 <= len(message.payload) - _FIX_OFFSET <= ENCRYPTED_FIX_BYTES_MAX
             ):
                 if (
                     self._updater.roster.get_key_recipient(sender)
@@ -94,7 +98,8 @@ class CertificateDistributor(RadioDistributor):
                     payload = REQUEST.pack(0, message.payload[:NONCE_BYTES])
                     return message._replace(message_type=UpdateType.REQUEST, payload=payload)
                 if self.report_distress:
-                    self.report_distress(sender, message.payload[NONCE_BYTES:], now_s)
+                    fields = message.payload[NONCE_BYTES:_FIX_OFFSET], message.payload[_FIX_OFFSET:]
+                    self.report_distress(sender, *fields, now_s)
                     self.handle_stale_neighbor(sender, now_s)  # It keeps the guest on this cell's frequency.
             case UpdateType.ADVERTISEMENT:
                 self._updater.observe_advertisement(message)
@@ -137,8 +142,7 @@ class CertificateDistributor(RadioDistributor):
             and not updater.is_key_recipient
         ):
             self._request_due_s = max(self._request_due_s, now_s + _DISTRESS_GAP_S * self._time_scale)
-            signature = updater.identity.sign(encode_distress(updater.roster))
-            return updater.create_message(UpdateType.DISTRESS, request.payload[-NONCE_BYTES:] + signature)
+            return self._create_distress(request.payload[-NONCE_BYTES:])
         if is_probe:  # The next frame of a router causes another.
             self._request_count, self._request_due_s = 0, math.inf
             return updater.create_key_request(None)
@@ -151,6 +155,13 @@ class CertificateDistributor(RadioDistributor):
             self._offer_offset = offset  # A retry repeats the chunk, which saves the round trip of a demand.
             return updater.create_key_request(offset or 0)
         return request if offset is None else updater.create_key_request(offset)
+
+    def _create_distress(self, nonce: bytes) -> UpdateMessage:
+        """A small MTU leaves no room for the fix."""
+        updater, fix = self._updater, self.encrypt_own_fix() if self.encrypt_own_fix else b""
+        payload = nonce + updater.identity.sign(encode_distress(updater.roster))
+        has_room = len(payload + fix) <= compute_payload_bytes_max(self._parameters)
+        return updater.create_message(UpdateType.DISTRESS, payload + fix if has_room else payload)
 
     def _compute_window_s(self, now_s: float) -> float:
         return (

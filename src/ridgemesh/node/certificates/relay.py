@@ -28,14 +28,14 @@ class CertifiedRouterNode(RouterNode):
         self._radio_updates.report_distress = self._report_distress
         self._distress_allowed_s = now_s
 
-    def _report_distress(self, guest: int, signature: bytes, now_s: float) -> None:
+    def _report_distress(self, guest: int, signature: bytes, encrypted_fix: bytes, now_s: float) -> None:
         """Only a gateway is sure to have the certificate that verifies `signature`."""
         if now_s >= self._distress_allowed_s:
             self._distress_allowed_s = now_s + DISTRESS_GAP_S * compute_time_scale(
                 self.context.radio_parameters
             )
-            distress = Distress(guest, self.updater.roster.certificates.get_fingerprint(guest), signature)
-            self._send_distress(distress, now_s)
+            fingerprint = self.updater.roster.certificates.get_fingerprint(guest)
+            self._send_distress(Distress(guest, fingerprint, signature, encrypted_fix), now_s)
 
     def _send_distress(self, distress: Distress, now_s: float) -> None:
         payload = encode_certificate_payload(distress)

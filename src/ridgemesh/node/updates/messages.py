@@ -48,7 +48,7 @@ class UpdateType(IntEnum):
     SUMMARY = 17
     INVENTORY = 18
     CERTIFICATE = 19
-    # From an expired guest that has an emergency, and lacks the key: a nonce and a signature.
+    # From an expired guest that has an emergency, and lacks the key: a nonce, a signature and any fix.
     DISTRESS = 20
 
 

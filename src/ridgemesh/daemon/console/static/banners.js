@@ -14,7 +14,8 @@ import { guardClicks } from "./click_guard.js";
 import { getReplyRoute } from "./conversations.js";
 import { getCoordinateFormat } from "./coordinates.js";
 import { createAge, createButton, createElement, renderList } from "./dom.js";
-import { formatLabel, formatName, formatSender, formatTime, getAgeS, isRollCall } from "./format.js";
+import { formatLabel, formatName, formatSender, formatTime, getAgeS, getNodeTimeS, isRollCall } from "./format.js";
+import { listGuestEmergencies, silenceGuestEmergency } from "./guest_emergencies.js";
 import { acknowledgeOverdue, listNewlyOverdue } from "./overdue.js";
 import { formatPerson } from "./people.js";
 import { discardUnsavedAlert, listUnsavedAlerts } from "./sos_queue.js";
@@ -45,6 +46,12 @@ function createBanner(className, heading, content, ...actions) {
 function createAlarmBanner(alert) {
   const content = [createBannerText(alert.text), createAlertPosition(alert)];
   return createBanner("alarm", `SOS from ${formatPerson({ name: alert.personName, call_sign: formatName(alert) })}`, content, ...createAlertActions(alert));
+}
+
+function createGuestBanner(alert) {
+  const content = [createAlertPosition({ ...alert, created_at_s: getNodeTimeS() }), createBannerText(alert.text)];
+  const button = !alert.isSilenced && createButton("button", "Silence", () => silenceGuestEmergency(alert));
+  return createBanner(alert.isSilenced ? "danger" : "alarm", `SOS from ${alert.call_sign}`, content, button);
 }
 
 const isAlertDelayed = ({ error, queuedAtMs }) => error || Date.now() - queuedAtMs > UNSAVED_BANNER_DELAY_MS;
@@ -112,6 +119,7 @@ function listBanners(state) {
   return [
     [createUnsavedBanner, listUnsavedAlerts().filter(isAlertDelayed)],
     [createAlarmBanner, openAlerts],
+    [createGuestBanner, listGuestEmergencies(state)],
     [createUrgentBanner, urgentMessages.filter((message) => message.is_emergency)],
     [createStatusBanner, statuses.filter(([tone]) => tone === "danger")],
     [(people) => createOverdueBanner(people, state), [listNewlyOverdue(state)].filter((people) => people.length)],
@@ -140,7 +148,7 @@ function updateBanners(state) {
     document.querySelector("#alerts"),
     listBanners(state),
     ({ create, item }) => create(item),
-    ({ item }) => item.notice_id ?? item.message_id ?? item.request?.idempotency_key,
+    ({ item }) => item.notice_id ?? item.message_id ?? item.request?.idempotency_key ?? item.call_sign,
   );
   const banners = [...area.querySelectorAll("#alerts > :is(.alarm, .danger)")];
   if (banners.some((banner) => !previousBanners.has(banner))) area.scrollTo(0, 0);

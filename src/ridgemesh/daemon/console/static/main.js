@@ -12,6 +12,7 @@ import { watchEvents } from "./events.js";
 import { countNewFailures, fetchFailures } from "./failures.js";
 import { compareNames, formatName, setNodeTime } from "./format.js";
 import * as groups from "./groups.js";
+import { forgetEndedGuestEmergencies, listGuestEmergencies } from "./guest_emergencies.js";
 import * as incidents from "./incidents.js";
 import * as map from "./map.js";
 import * as messages from "./messages.js";
@@ -143,7 +144,9 @@ function describeLink({ custody, daemon, radio, membership }) {
   return radio.has_uplink ? ["success", "Connected"] : ["danger", "No gateway"];
 }
 
-const hasOpenAlert = () => state.alerts.some((alert) => !alert.is_own && alert.state === "open");
+const hasOpenAlert = () =>
+  state.alerts.some((alert) => !alert.is_own && alert.state === "open") ||
+  listGuestEmergencies(state).some((alert) => !alert.isSilenced);
 
 function isAlarmActive() {
   if (!state.status) return false;
@@ -155,6 +158,7 @@ function renderHeader() {
   // Teams report to coordinators, so their silence means nothing to a handheld.
   const overdueCount =
     status.role === "coordinator" && state.teams.filter((team) => team.state === "overdue").length;
+  forgetEndedGuestEmergencies(state);
   renderBanners(state);
   renderPositionButton(status);
   renderWarnings(status);

@@ -28,7 +28,7 @@ function listWarnings({ custody, membership, messages, radio, uplink, daemon, in
     !membership?.is_revoked && membership?.admission?.text && { text: membership.admission.text },
     createNetworkWarning(),
     ...messages.warnings.map((text) => ({ text })),
-    ...(membership?.alerts ?? []).map(({ text }) => ({ text })),
+    ...(membership?.alerts ?? []).filter(({ kind }) => kind !== "guest_emergency").map(({ text }) => ({ text })),
     logState === "catching_up" && {
       text: "Catching up with the other coordinators. Positions, messages and SOS states may be out of date.",
       tone: "warning",
