@@ -77,9 +77,8 @@ class IncidentMessenger(Messenger):
         self._retained.schedule_check(now_s)
         if self._shared_outbox:
             self._shared_outbox.handle_roster_change(now_s)
-            if self.context.roster and self.context.roster.get_last_merge_number():
-                with suppress(StorageError):  # The members then read as outdated.
-                    TeamService(self).renumber_members(now_s)
+            with suppress(StorageError):  # The members then read as outdated.
+                TeamService(self).renumber_members(now_s)
 
     def get_shared_outbox(self) -> SharedOutbox:
         assert self._shared_outbox is not None

@@ -129,16 +129,22 @@ class TeamService:
                 change.write_member(address, MemberField.TEAM, "")
 
     def renumber_members(self, now_s: float) -> None:
-        """Send the member list again to each team in which a roster merge has changed a short address."""
-        context = self._context
-        names = {
-            name
-            for address, name in read_team_names(context).items()
-            if address not in decode_members(context, read_team(context, name).get_bytes(TeamField.MEMBERS))
-        }
-        for name in () if context.is_own_device_revoked() else sorted(names):
-            with self._open_change(name, now_s) as change:
-                self._update_member_list(change, name)
+        """Send the member list again to each team in which a short address has changed its holder.
+
+        A roster merge can do that to any member, and a key replacement frees a certified member's address.
+        """
+        context, roster = self._context, self._context.roster
+        if not (roster and (roster.get_last_merge_number() or roster.key_epoch)):
+            return
+        names = read_team_names(context)
+        for name in () if context.is_own_device_revoked() else sorted(set(names.values())):
+            listed = decode_members(context, read_team(context, name).get_bytes(TeamField.MEMBERS))
+            assigned = {address for address in names if names[address] == name}
+            others = filter(None, map(context.find_member, {*listed} - assigned))
+            is_renumbered = roster.get_last_merge_number() and not assigned.issubset(listed)
+            if is_renumbered or any(other.short_address > len(roster) for other in others):
+                with self._open_change(name, now_s) as change:
+                    self._update_member_list(change, name)
 
     def report_newer_assignment(self, notice: Notice, now_s: float) -> None:
         """At a handheld, send `command` its records, once for each received `notice` that they override."""
