@@ -46,17 +46,23 @@ def test_text_waits_although_its_sender_is_switched_off_after_a_minute():
     assert recipient.list_inbox_contents() == ["Meet at the saddle"]
 
 
-@expect_failure("the time of contact is that of the reception")
-def test_carried_text_is_no_recent_contact():
-    simulation, (carrier, source) = create_team(2)
-    coordinator = simulation.coordinators[0]
-    submit_message(simulation, source, to="command", text="Found a boot")
-    simulation.advance_time(180)
+@expect_failure("a proof has no time, so the time of contact is that of its reception")
+def test_carried_proof_is_no_recent_contact():
+    simulation = create_canyon()
+    (carrier, hidden), coordinator = simulation.handhelds, simulation.coordinators[0]
+    move_node(simulation, hidden)
+    message_id = submit_message(simulation, coordinator, to=hidden, text="Return to the hut")
+    simulation.advance_time(120)
+    move_node(simulation, carrier)
+    simulation.advance_time(600)
+    move_node(simulation, carrier, hidden)
+    simulation.wait_until(hidden.list_inbox_contents, 900)
+    simulation.advance_time(60)
     move_node(simulation, carrier)
     simulation.advance_time(1800)
     move_node(simulation, carrier, simulation.gateways[0])
-    simulation.advance_time(300)
-    assert list_last_contacts(coordinator.node.messenger.context)[source.address].confirmed_silence_s > 1800
+    simulation.wait_until(lambda: coordinator.get_status(message_id) == "delivered", 900)
+    assert list_last_contacts(coordinator.node.messenger.context)[hidden.address].confirmed_silence_s > 1800
 
 
 @expect_failure("gateways pass a report on only once")

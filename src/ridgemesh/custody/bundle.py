@@ -34,7 +34,8 @@ class Bundle(NamedTuple):
     lifetime_s: float  # What remains. Holders share no clock, so each subtracts its own uptime.
     is_emergency: bool = False
     is_proof: bool = False
-    is_live: bool = False  # On the mesh: a retry can soon replace its proof, which then needs no receipt.
+    # On the mesh: its source is in reach, so a retry can soon replace its proof, which then needs no receipt.
+    is_live: bool = False
 
     @property
     def key(self) -> bytes:

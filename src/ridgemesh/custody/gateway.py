@@ -230,6 +230,8 @@ class GatewayCustody:
                 targets = [*targets, *targets, entry.destination]
             target = target or (targets[entry.attempt_count % len(targets)] if targets else entry.destination)
             is_reply = entry.is_proof and not entry.attempt_count
+            if not (is_for_handheld or entry.is_proof or entry.attempt_count):
+                bundle = bundle._replace(is_live=entry.copy_count == _LIVE_RECEIPT_DUE)
             if self._port.send_custody_packet(bundle.create_packet(self._address, target), now_s, is_reply):
                 entry.attempt_count, entry.status = entry.attempt_count + 1, CustodyStatus.FULL
                 self._schedule_retry(entry, now_s)

@@ -135,15 +135,22 @@ class IncidentLog:
         self.append_entry(OutcomeEntry(message.message_id, is_failed, message.proven_at_s or 0, proof))
 
     def append_reception(
-        self, message: InboxMessage, record: MessageRecord, plaintext: bytes, is_prompt: bool
+        self,
+        message: InboxMessage,
+        record: MessageRecord,
+        plaintext: bytes,
+        is_prompt: bool,
+        carried_s: int = 0,
     ) -> None:
         """Call it before `message` is saved. A resend of a saved message gets the time of that row."""
         copies = [(message.message_id, COMMAND_RECIPIENT)]
-        entry = MessageEntry(message.sender, copies, plaintext, message.received_at_s, is_prompt=is_prompt)
+        entry = MessageEntry(
+            message.sender, copies, plaintext, message.received_at_s, 0, is_prompt, carried_s
+        )
         if copy := self._find_other_copy(entry, record):
             entry = entry._replace(saved_at_s=copy.received_at_s)
         if self.append_entry(entry) and copy:
-            self.append_entry(_create_contact(message.sender, message.received_at_s))
+            self.append_entry(_create_contact(message.sender, message.received_at_s - carried_s))
 
     def append_contact(self, address: bytes, heard_at_s: float, clock_offset_s: float) -> None:
         interval_index = (heard_at_s - clock_offset_s) // _CONTACT_INTERVAL_S
@@ -377,7 +384,7 @@ class IncidentLog:
             return []
         order_key = min(record.get_order_key(), ORDER_KEY_COUNT // 2)  # This node's next key must exceed it.
         if entry.author != self._own_address and COMMAND_RECIPIENT in dict(entry.copies).values():
-            self._save_contact(entry.author, time_s, utc_s, clock_offset_s)
+            self._save_contact(entry.author, time_s - entry.carried_s, utc_s, clock_offset_s)
         # A time after `utc_s` means that a clock is wrong. It is kept, and only its steady time is limited.
         row_offset_s = clock_offset_s + max(time_s - utc_s, 0)
         messages: list[_Message] = []

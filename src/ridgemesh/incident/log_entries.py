@@ -32,6 +32,7 @@ class MessageEntry(NamedTuple):
     saved_at_s: float  # Unix time of the coordinator that logged it first.
     expiry_s: int = 0  # 0 if a recipient logged it.
     is_prompt: bool = True
+    carried_s: int = 0  # The age at which another handheld brought it. It excludes `expiry_s`.
 
     def compute_key(self) -> bytes:
         """Return the same value at every coordinator that logs this message independently."""
@@ -39,9 +40,9 @@ class MessageEntry(NamedTuple):
 
     def encode(self) -> bytes:
         copies = [(key, b"" if address == COMMAND_RECIPIENT else address) for key, address in self.copies]
-        return msgpack.encode(
-            [_MESSAGE_TYPE, *self._replace(copies=copies, saved_at_s=float(self.saved_at_s))]
-        )
+        # One signed field has both durations, because earlier releases reject a longer array.
+        fields = self.author, copies, self.plaintext, float(self.saved_at_s), self.expiry_s or -self.carried_s
+        return msgpack.encode([_MESSAGE_TYPE, *fields, self.is_prompt])
 
 
 class OutcomeEntry(NamedTuple):
@@ -179,7 +180,7 @@ def parse_entry(data: bytes) -> LogEntry:
         case [code, bytes(author), [_, *_] as pairs, bytes(text), float(time_s), int(expiry_s), bool(prompt)]:
             if code == _MESSAGE_TYPE and len(author) == ADDRESS_BYTES and _is_time(time_s + expiry_s, time_s):
                 copies = [(key, address or COMMAND_RECIPIENT) for key, address in map(_parse_pair, pairs)]
-                return MessageEntry(author, copies, text, time_s, expiry_s, prompt)
+                return MessageEntry(author, copies, text, time_s, max(expiry_s, 0), prompt, max(-expiry_s, 0))
         case [code, bytes(message_id), bool(is_failed), float(time_s), proof]:
             if code == _OUTCOME_TYPE and _is_time(time_s) and (is_failed or proof):
                 return OutcomeEntry(message_id, is_failed, time_s, _parse_proof(proof) if proof else None)

@@ -17,7 +17,12 @@ class IncidentLogPort(Protocol):
         """Log the final state of `message`."""
 
     def append_reception(
-        self, message: InboxMessage, record: MessageRecord, plaintext: bytes, is_prompt: bool
+        self,
+        message: InboxMessage,
+        record: MessageRecord,
+        plaintext: bytes,
+        is_prompt: bool,
+        carried_s: int = 0,
     ) -> None:
         """Log `message`, which was sent to `command` as the record `plaintext`."""
 

@@ -86,7 +86,7 @@ class Bundler:
             PacketKind.MESSAGE, bundle.source, bundle.destination, bundle.body, bundle.is_emergency
         )
         with self._count_errors():
-            if message_id := self._receiver.save_whole_envelope(packet, now_s):
+            if message_id := self._receiver.save_whole_envelope(packet, not bundle.is_live, now_s):
                 body = message_id[BUNDLE_ID_BYTES:] + context.identity.sign(get_signed_bytes(message_id))
                 lifetime_s = max(bundle.lifetime_s, _PROOF_LIFETIME_MIN_S)
                 fields = context.short_address, bundle.source, message_id[:BUNDLE_ID_BYTES], body, lifetime_s

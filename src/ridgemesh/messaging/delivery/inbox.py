@@ -1,12 +1,14 @@
 """Acceptance of an authenticated message: it is saved once, then shown, and only then proven."""
 
 import math
+from contextlib import nullcontext
 from dataclasses import replace
 
 from ridgemesh.crypto.envelope import Label
 from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.delivery.records import MessageRecord, encode_record
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, Content, EventKind, InboxMessage, MessageEvent
+from ridgemesh.messaging.store.contacts import keep_last_reception
 from ridgemesh.messaging.store.inbox_order import (
     WrittenOrder,
     derive_order,
@@ -14,6 +16,8 @@ from ridgemesh.messaging.store.inbox_order import (
     save_inbox_message,
 )
 from ridgemesh.messaging.store.quota import charge_quota
+
+_CARRIED_S_MAX = 2 * 86_400  # A sender's slow clock must not make its team inactive instead of overdue.
 
 
 def accept_message(
@@ -41,10 +45,12 @@ def accept_record(
     is_to_command: bool = False,
     is_from_command: bool = False,
     plaintext: bytes = b"",
+    is_carried: bool = False,
 ) -> bool:
     """Do the same as `accept_message` for the authenticated `record` of the member `author`.
 
     `plaintext` is `record` as it has arrived, which saves a second compression of its text.
+    A message that `is_carried` by another node shows only that `author` was there when it wrote it.
     """
     fields = record.content, record.created_at_s, context.get_utc_s(), record.is_emergency
     message = InboxMessage(0, message_id, author, *fields, record.is_point, is_to_command)
@@ -54,16 +60,19 @@ def accept_record(
         if is_duplicate(context.store, message, order):  # An earlier release saved it under its author.
             return False
         message = replace(message, sender=COMMAND_RECIPIENT, author=author)
+    carried_s = int(min(message.received_at_s - message.sent_at_s, _CARRIED_S_MAX)) if is_carried else 0
     with context.store.open_transaction():
         if is_to_command and context.incident_log:
             if context.incident_log.is_archived(message):
                 return False
             context.incident_log.append_reception(
-                message, record, plaintext or encode_record(record), order.is_prompt
+                message, record, plaintext or encode_record(record), order.is_prompt, carried_s
             )
-        saved_message = _save_message(context, message, order)
-        if saved_message and not is_to_command and (order.is_prompt or not is_from_command):
-            context.record_contact(author, message.received_at_s, is_from_command)
+        with keep_last_reception(context.store, author) if carried_s else nullcontext():
+            saved_message = _save_message(context, message, order)
+        is_private_contact = not is_to_command and (order.is_prompt or not is_from_command)
+        if saved_message and (is_private_contact or (carried_s and is_to_command)):
+            context.record_contact(author, message.received_at_s - carried_s, message.is_shared)
     return _show_message(context, saved_message)
 
 

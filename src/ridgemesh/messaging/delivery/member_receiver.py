@@ -103,14 +103,14 @@ class MemberReceiver:
             return ReceiveResult(sender, reception.record, self._receive_record(reception, now_s))
         return ReceiveResult(sender, None, self._create_rejection(sender, now_s))
 
-    def save_whole_envelope(self, packet: Packet, now_s: float) -> bytes:
+    def save_whole_envelope(self, packet: Packet, is_carried: bool, now_s: float) -> bytes:
         """Save the message of a bundle, and return its id. Raises as `receive_envelope` does."""
         reception = self._decrypt_packet(packet, self._get_sender(packet))
         if not (
             reception and isinstance(reception.record, MessageRecord) and reception.label is Label.DELAYED
         ):
             raise MalformedPacketError(f"bundle from source {packet.source} has no authentic, whole message")
-        message_id, _ = self._save_message(reception, reception.record, b"", now_s)
+        message_id, _ = self._save_message(reception, reception.record, b"", now_s, is_carried)
         if reception.order_keys:
             self._confirm_order(reception, message_id, now_s)
         self._request_replica(reception, message_id)
@@ -253,7 +253,12 @@ class MemberReceiver:
         return result
 
     def _save_message(
-        self, reception: _Reception, record: MessageRecord, id_prefix: bytes, now_s: float
+        self,
+        reception: _Reception,
+        record: MessageRecord,
+        id_prefix: bytes,
+        now_s: float,
+        is_carried: bool = False,
     ) -> tuple[bytes, bool]:
         """Return the message's id, and whether it was new."""
         packet, sender, author, key, label, _, is_from_command, *_ = reception
@@ -271,6 +276,7 @@ class MemberReceiver:
             is_to_command,
             is_from_command,
             plaintext,
+            is_carried,
         ):
             self._outbox.confirm_clock(record.created_at_s, now_s)
             for address in list_recipient_addresses(sender):

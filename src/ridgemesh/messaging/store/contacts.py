@@ -1,5 +1,7 @@
 """Queries for when each correspondent was last heard."""
 
+from collections.abc import Iterator
+from contextlib import contextmanager
 from statistics import median_high
 from typing import NamedTuple
 
@@ -38,6 +40,18 @@ def list_last_receptions(store: MessageStore, address: bytes | None = None) -> l
         f" WHERE heard_at_s IS NOT NULL AND {format_address_filter(address)}"
     )
     return list(map(LastReception._make, store.execute_statement(query, address)))
+
+
+@contextmanager
+def keep_last_reception(store: MessageStore, address: bytes) -> Iterator[None]:
+    """Undo what the inbox's trigger records meanwhile about the last reception from `address`."""
+    columns = "heard_at_s, heard_offset_s, received_steady_s, received_by_s"
+    rows = store.execute_statement(f"SELECT {columns} FROM contacts WHERE address = ?", address)
+    yield
+    values = rows[0] if rows else (None, 0.0, None, None)
+    store.execute_statement(
+        f"UPDATE contacts SET ({columns}) = (?, ?, ?, ?) WHERE address = ?", *values, address
+    )
 
 
 def list_last_confirmations(store: MessageStore, address: bytes | None = None) -> list[LastConfirmation]:
