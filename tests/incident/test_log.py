@@ -28,9 +28,9 @@ from ridgemesh.incident.team_status import list_last_contacts
 from ridgemesh.messaging.delivery.records import MessageRecord, encode_record
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, Location, get_notice
 from ridgemesh.messaging.store.conversations import list_conversation_messages
-from ridgemesh.messaging.store.database import open_database
 from ridgemesh.messaging.store.positions import list_newest_positions, list_track
 from ridgemesh.node.coordinator import CoordinatorNode
+from ridgemesh.testbed.sim.host import create_memory_database
 
 
 def create_district(seed=1, coordinator_count=3):
@@ -59,7 +59,7 @@ def list_conversation_contents(node, peer):
 
 
 def copy_database(database):
-    copy = open_database(":memory:")
+    copy = create_memory_database()
     database.backup(copy)
     return copy
 
@@ -102,7 +102,7 @@ def test_each_shift_inherits_the_positions_messages_and_sos_state():
     change_shift(simulation, second, third)
     assert list_alert_states(third) == ["acknowledged"]
 
-    second.host.database = open_database(":memory:")
+    second.host.database = create_memory_database()
     change_shift(simulation, third, second)
     assert list_alert_states(second) == ["acknowledged"]
 
@@ -447,7 +447,7 @@ def test_logs_converge_after_crashes_pauses_partitions_and_disk_losses(seed, mon
         )
     simulation = create_district(seed, coordinator_count=4)
     coordinators, runner, faults, sent = simulation.coordinators, simulation.runner, {}, []
-    backups = {node: open_database(":memory:") for node in coordinators}
+    backups = {node: create_memory_database() for node in coordinators}
 
     def list_missing_texts(node):
         return [
@@ -463,7 +463,7 @@ def test_logs_converge_after_crashes_pauses_partitions_and_disk_losses(seed, mon
         if fault := faults.pop(node, None):
             if fault == "crash" and node is not coordinators[0] and not list_missing_texts(coordinators[0]):
                 old_disk, backups[node] = backups[node], copy_database(node.host.database)
-                node.host.database = random.choice([old_disk, open_database(":memory:")])
+                node.host.database = random.choice([old_disk, create_memory_database()])
             runner.end_fault(fault, node.name)
         else:
             send_message(node, f"task {step}", handheld.address, expiry_s=random.choice([20, 300]))

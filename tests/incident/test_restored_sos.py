@@ -6,7 +6,7 @@ from support.simulation import call_node
 
 from ridgemesh.incident.sos import SosService
 from ridgemesh.messaging.model import get_notice
-from ridgemesh.messaging.store.database import open_database
+from ridgemesh.testbed.sim.host import create_memory_database
 
 FORGEABLE_BY_A_HANDHELD = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="a sender lets no other handheld end its SOS"
@@ -29,7 +29,7 @@ def test_restored_handheld_learns_that_its_sos_has_ended(end, is_for_command):
     alert = call_node(handheld, get_service(handheld).send_alert, None, recipients=recipients)
     notice_id = get_notice(alert.message).notice_id
     simulation.advance_time(60)
-    handheld.host.database.backup(backup := open_database(":memory:"))
+    handheld.host.database.backup(backup := create_memory_database())
     if end == "cancelled":
         call_node(handheld, get_service(handheld).cancel_alert, notice_id)
     else:

@@ -14,9 +14,9 @@ from ridgemesh.incident.sos import SosService
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, get_notice
 from ridgemesh.messaging.notices import resend_message
 from ridgemesh.messaging.store.conversations import list_conversation_messages
-from ridgemesh.messaging.store.database import open_database
 from ridgemesh.messaging.store.messages import MessageStore
 from ridgemesh.node.coordinator import CoordinatorNode
+from ridgemesh.testbed.sim.host import create_memory_database
 
 LONG_TEXT = Random(1).randbytes(300).hex()
 
@@ -224,7 +224,7 @@ def test_no_sos_or_order_is_lost_in_three_shifts(seed, monkeypatch):
 
     def start_coordinator(node):
         if random.random() < 0.5:
-            node.host.database = open_database(":memory:")
+            node.host.database = create_memory_database()
         simulation.restart_node(node)
         simulation.wait_until(lambda: open_alerts <= get_alert_states(node).keys(), timeout_s=180)
 

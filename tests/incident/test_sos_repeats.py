@@ -12,7 +12,7 @@ from ridgemesh.core.radio_packet import PacketKind
 from ridgemesh.crypto.roster import Role
 from ridgemesh.incident.sos import SOS_EXPIRY_S, SosService
 from ridgemesh.messaging.model import get_notice
-from ridgemesh.messaging.store.database import open_database
+from ridgemesh.testbed.sim.host import create_memory_database
 
 
 @pytest.fixture
@@ -126,7 +126,7 @@ def test_gateway_restart_causes_a_repetition_before_the_next_periodic_one(relay_
     assert list_states(coordinator.node) == ["open"]
     for node in gateway, coordinator:
         simulation.crash_node(node)
-    coordinator.host.database = open_database(":memory:")
+    coordinator.host.database = create_memory_database()
     for node in gateway, coordinator:
         simulation.restart_node(node)
     simulation.wait_until(lambda: list_states(coordinator.node) == ["open"], timeout_s=80)
@@ -156,7 +156,7 @@ def test_repetition_has_the_start_of_a_long_text_and_outlasts_the_expiry(network
     send_alert(sender, text=text, expiry_s=60)
     network.advance_time(300)
     assert len(base.events) == 1
-    base.database = open_database(":memory:")
+    base.database = create_memory_database()
     base.restart_messenger()
     network.advance_time(150)
     (alert,) = SosService(base.messenger).list_alerts()

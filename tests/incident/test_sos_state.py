@@ -19,9 +19,9 @@ from ridgemesh.messaging.delivery.records import (
     parse_record,
 )
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, Notice, NoticeKind
-from ridgemesh.messaging.store.database import open_database
 from ridgemesh.messaging.store.notices import list_received_copies, list_sent_copies
 from ridgemesh.messaging.versioned.alert_notices import UPDATE_KINDS, create_alert_notice, create_cancellation
+from ridgemesh.testbed.sim.host import create_memory_database
 
 
 class AlertDistrict(MemberNetwork):
@@ -74,7 +74,7 @@ def test_teammate_shows_the_same_state_for_any_order_of_answers(answers, expecte
     for order in permutations(answers):
         rig = AlertDistrict()
         for author, (kind, round_number) in zip([rig.day, rig.night, rig.day], order, strict=True):
-            author.database = open_database(":memory:")  # It would renew an answer of an earlier round.
+            author.database = create_memory_database()  # It would renew an answer of an earlier round.
             author.restart_messenger()
             rig.send_notice(
                 author, rig.teammate, create_alert_notice(NoticeKind(kind), rig.notice_id, "", round_number)
@@ -116,7 +116,7 @@ def test_coordinators_that_reopen_an_sos_separately_agree_and_a_later_closure_pr
     assert rig.list_states(rig.day, rig.night, rig.teammate) == ["closed"] * 3
     bodies = list_log_bodies(rig.day.store)
     for order in bodies, bodies[::-1]:
-        rig.night.database = open_database(":memory:")
+        rig.night.database = create_memory_database()
         rig.night.restart_messenger()
         for body in order:
             rig.night.messenger.log.merge_entries([body], rig.night.get_utc_s(), 0)

@@ -22,10 +22,10 @@ from ridgemesh.incident.sos import SosService
 from ridgemesh.incident.timeline import Timeline
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, Location, Marker, MarkerKind, get_notice
 from ridgemesh.messaging.notices import resend_message
-from ridgemesh.messaging.store.database import open_database
 from ridgemesh.messaging.store.incidents import list_incidents
 from ridgemesh.messaging.store.positions import list_track
 from ridgemesh.node.layout import read_api_token
+from ridgemesh.testbed.sim.host import create_memory_database
 
 TEXT = '=cmd() Süd <b>"ridge"</b>,\nsecond line'
 
@@ -140,7 +140,7 @@ def test_archived_position_is_proven_and_not_shown_again_and_other_incidents_kee
     incident = open_incident(day.node.messenger, "First")
     simulation.advance_time(5)
     message = handheld.node.messenger.send_message(COMMAND_RECIPIENT, Location(1, 1), handheld.host.now_s)
-    old_database = open_database(":memory:")
+    old_database = create_memory_database()
     handheld.host.database.backup(old_database)
     handheld.host.schedule_timer()
     simulation.advance_time(40)

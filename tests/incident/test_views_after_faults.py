@@ -47,11 +47,11 @@ from ridgemesh.messaging.model import (
     get_notice,
 )
 from ridgemesh.messaging.notices import resend_message
-from ridgemesh.messaging.store.database import open_database
 from ridgemesh.messaging.store.groups import list_received_group_messages
 from ridgemesh.messaging.store.incidents import Incident, list_incidents
 from ridgemesh.messaging.store.log_rows import find_logged_reception
 from ridgemesh.messaging.store.timeline import generate_timeline_rows
+from ridgemesh.testbed.sim.host import create_memory_database
 
 HAZARD = Marker(MarkerKind.HAZARD, Location(46.5, 7.5), "Cornice")
 
@@ -169,7 +169,7 @@ def test_each_assignment_that_loses_is_reported(rig):
     rig.night.clock_error_s = -300
     rig.save_team(rig.day, "North", rig.alpha)
     for name in "South", "West":
-        rig.night.database = open_database(":memory:")
+        rig.night.database = create_memory_database()
         rig.night.restart_messenger()
         rig.save_team(rig.night, name, rig.alpha)
         assert get_status(rig.night, rig.alpha) == "outdated"
@@ -245,7 +245,7 @@ def test_refilled_coordinator_has_its_callout_and_its_answer(rig):
     notice_id = rig.send_callout(rig.day)
     rig.answer_callout(rig.night, 600)
     expected = [message.content for message in rig.night.store.list_inbox()]
-    rig.night.database = open_database(":memory:")
+    rig.night.database = create_memory_database()
     rig.night.restart_messenger()
     exchange_logs(rig.day, rig.night)
     assert [message.content for message in rig.night.store.list_inbox()] == expected
@@ -556,6 +556,6 @@ def test_refilled_coordinator_marks_only_a_delayed_message_as_delayed(rig, outag
     for _ in range(2):
         (message,) = rig.night.store.list_inbox()
         assert create_inbox_record(message, "command")["is_delayed"] == is_delayed
-        rig.night.database = open_database(":memory:")
+        rig.night.database = create_memory_database()
         rig.night.restart_messenger()
         exchange_logs(rig.day, rig.night)

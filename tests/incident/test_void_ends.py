@@ -18,10 +18,10 @@ from ridgemesh.incident.log_entries import MessageEntry, RecordsEntry
 from ridgemesh.incident.sos import SosService
 from ridgemesh.messaging.delivery.records import MessageRecord, encode_record
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, Notice, NoticeKind
-from ridgemesh.messaging.store.database import open_database
 from ridgemesh.messaging.store.salvage import Salvager
 from ridgemesh.messaging.versioned.alert_notices import convert_alert_notice, create_cancellation
 from ridgemesh.messaging.versioned.codec import encode_records
+from ridgemesh.testbed.sim.host import create_memory_database
 
 
 @pytest.mark.parametrize("source", ["store", "checkpoint", "peer_before_the_revocation"])
@@ -67,7 +67,7 @@ def recover_database(simulation, node, path):
     simulation.crash_node(node)
     with closing(sqlite3.connect(path)) as copy:
         node.host.database.backup(copy)
-    node.host.database = open_database(":memory:")
+    node.host.database = create_memory_database()
     salvager = Salvager(node.host.database, lambda store: IncidentLog(store, node.address, roster), utc_s)
     salvager.merge_files([path], True)
     simulation.restart_node(node)

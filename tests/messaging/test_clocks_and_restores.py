@@ -10,6 +10,7 @@ from ridgemesh.messaging.model import Location
 from ridgemesh.messaging.store.database import open_database
 from ridgemesh.messaging.store.messages import MessageStore
 from ridgemesh.messaging.store.positions import list_newest_positions
+from ridgemesh.testbed.sim.host import create_memory_database
 
 LOCATION = Location(46.5, 7.25, 2140, 5)
 
@@ -18,7 +19,7 @@ LOCATION = Location(46.5, 7.25, 2140, 5)
 def test_restored_sender_with_a_repeating_clock_has_its_location_shown(network, sender, recipient, utc_s):
     network.get_utc_s = lambda: utc_s
     for _ in range(2):
-        sender.database = open_database(":memory:")
+        sender.database = create_memory_database()
         sender.restart_messenger()
         sender.send_message(recipient, LOCATION)
         network.advance_time(30)

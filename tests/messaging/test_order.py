@@ -9,7 +9,7 @@ from ridgemesh.messaging.delivery.downtime import CLOCK_TOLERANCE_S
 from ridgemesh.messaging.model import Location
 from ridgemesh.messaging.store import positions
 from ridgemesh.messaging.store.conversations import list_conversation_messages
-from ridgemesh.messaging.store.database import open_database
+from ridgemesh.testbed.sim.host import create_memory_database
 
 DAY_S = 86_400
 CLOCK_ERRORS_S = [-1.7e9, -5 * DAY_S, -3600, -20, 0, 3600, 3650 * DAY_S]
@@ -117,7 +117,7 @@ def test_sos_after_a_reboot_with_a_slow_clock_has_the_newest_fix(network, sender
     network.advance_time(60)
     sender.clock_error_s = -3600
     if not is_disk_kept:
-        sender.database = open_database(":memory:")
+        sender.database = create_memory_database()
     sender.reboot_host()
     alert = send_alert(sender, recipient, Location(47, 8))
     network.advance_time(10)

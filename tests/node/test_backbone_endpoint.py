@@ -18,10 +18,10 @@ from ridgemesh.crypto.roster import Role
 from ridgemesh.crypto.token import TokenMode, decrypt_with_identity, encrypt_to_identity
 from ridgemesh.messaging.delivery.member_receiver import MemberReceiver
 from ridgemesh.messaging.model import Location
-from ridgemesh.messaging.store.database import open_database
 from ridgemesh.node.context import EndpointPorts, NodeContext
 from ridgemesh.node.factory import create_node
 from ridgemesh.node.membership import Membership
+from ridgemesh.testbed.sim.host import create_memory_database
 
 LATENCY_S = 0.05
 
@@ -34,7 +34,7 @@ class Host:
     def __init__(self, backbone, connection_id, identity, membership):
         self.backbone, self.connection_id, self.identity = backbone, connection_id, identity
         self._events, self.sent_packets = [], []
-        self.database = open_database(":memory:")
+        self.database = create_memory_database()
         role = Role.COORDINATOR if membership else Role.OUTSIDER
         ports = EndpointPorts(self.database, backbone.get_utc_s)
         context = self.context = NodeContext(

@@ -20,6 +20,7 @@ from ridgemesh.messaging.store.fanouts import StoredFanout, add_fanout, delete_f
 from ridgemesh.node.directory import load_node
 from ridgemesh.node.layout import NodeLayout
 from ridgemesh.node.recovery import prepare_database
+from ridgemesh.testbed.sim.host import create_memory_database
 
 LAYOUT = NodeLayout(Path("base"))
 
@@ -85,7 +86,7 @@ def test_restore_keeps_newer_messages_outcomes_read_marks_and_counters(network):
 def test_restore_after_a_start_on_an_empty_disk_keeps_both_sets_and_their_lifetimes(network, clock_step_s):
     node, peer = network.endpoints
     for text, clock_error_s in ("Old", clock_step_s), ("New", 0):
-        node.database, node.clock_error_s = open_database(":memory:"), clock_error_s
+        node.database, node.clock_error_s = create_memory_database(), clock_error_s
         node.reboot_host()  # The steady clock starts at the wall time.
         node.clock_error_s, node.has_route = 0, True
         peer.send_message(node, text)
@@ -217,7 +218,7 @@ def test_read_mark_of_one_database_does_not_cover_the_messages_of_the_other(netw
         if text == "Old":
             node.database.execute("DELETE FROM inbox WHERE row_id = 1 AND is_report")  # As an archive does.
             back_up_endpoint(node)
-            node.database = open_database(":memory:")
+            node.database = create_memory_database()
             node.restart_messenger()
     restore_endpoint(node)
     row_ids = {message.content: message.row_id for message in node.store.list_inbox()}
@@ -238,7 +239,7 @@ def test_whole_and_truncated_copies_of_an_sos_become_one_message(network, texts)
         network.advance_time(30)
         if text == texts[0]:
             back_up_endpoint(node)
-            node.database = open_database(":memory:")
+            node.database = create_memory_database()
             node.reboot_host()
     restore_endpoint(node)
     contents = [message.content for message in node.store.list_inbox()]

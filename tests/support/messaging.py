@@ -20,8 +20,8 @@ from ridgemesh.crypto.roster_changes import (
 from ridgemesh.incident.messenger import IncidentMessenger
 from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.network import RADIO_PROFILE
-from ridgemesh.messaging.store.database import open_database
 from ridgemesh.messaging.store.messages import MessageStore
+from ridgemesh.testbed.sim.host import create_memory_database
 
 UTC_ORIGIN_S = 1_800_000_000
 
@@ -75,7 +75,7 @@ class Endpoint:
 
     def __init__(self, network, identity, short_address):
         self.network, self.identity, self.short_address = network, identity, short_address
-        self.database = open_database(":memory:")
+        self.database = create_memory_database()
         self.profile = RADIO_PROFILE
         self.events = []
         self.has_route = self.has_queue_capacity = self.is_online = True

@@ -4,7 +4,7 @@ from support.command import list_log_bodies, submit_message
 
 from ridgemesh.gateway.log_store.parts import parse_part
 from ridgemesh.messaging.model import COMMAND_RECIPIENT
-from ridgemesh.messaging.store.database import open_database
+from ridgemesh.testbed.sim.host import create_memory_database
 
 
 def deliver_message(simulation, sender, content, timeout_s=120, **options):
@@ -46,7 +46,7 @@ def destroy_disk(simulation, node):
     """Stop `node`, which starts next with an empty disk."""
     simulation.crash_node(node, "empty")
     if node.host.database:
-        node.host.database = open_database(":memory:")
+        node.host.database = create_memory_database()
 
 
 def stop_nodes(simulation, *nodes):

@@ -7,7 +7,7 @@ from support.simulation import create_chain, create_simulation
 from ridgemesh.backbone.announce import create_announce
 from ridgemesh.core import payloads
 from ridgemesh.messaging.model import MessageStatus
-from ridgemesh.messaging.store.database import open_database
+from ridgemesh.testbed.sim.host import create_memory_database
 
 
 @pytest.mark.parametrize(
@@ -27,7 +27,7 @@ def test_wiped_handheld_takes_its_path_from_a_gateway_that_forgot_it(
     wiped_gateways = simulation.gateways[:wiped_gateway_count]
     for node in handheld, *wiped_gateways:
         simulation.crash_node(node, disk="empty")
-    handheld.host.database, handheld.host.utc_error_s = open_database(":memory:"), 0
+    handheld.host.database, handheld.host.utc_error_s = create_memory_database(), 0
     simulation.apply_event("set_links", node=handheld, links=create_chain("handheld0", "gateway1"))
     for gateway in wiped_gateways:
         simulation.restart_node(gateway)

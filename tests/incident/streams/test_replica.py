@@ -22,10 +22,10 @@ from ridgemesh.gateway.log_store.ring import PAGE_BYTES
 from ridgemesh.incident.sos import SosService
 from ridgemesh.incident.streams.publisher import PEER_TIMEOUT_S, Publisher
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, Location
-from ridgemesh.messaging.store.database import open_database
 from ridgemesh.messaging.store.positions import list_newest_positions
 from ridgemesh.node.coordinator import CoordinatorNode
 from ridgemesh.testbed.sim import host
+from ridgemesh.testbed.sim.host import create_memory_database
 
 
 def add_history(node, senders, minute_count, age_s=0):
@@ -40,7 +40,7 @@ def list_alert_states(node):
 
 
 def copy_database(database):
-    copy = open_database(":memory:")
+    copy = create_memory_database()
     database.backup(copy)
     return copy
 

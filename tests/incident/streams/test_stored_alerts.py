@@ -10,8 +10,8 @@ from support.stream_log import list_stored_parts
 from ridgemesh.incident.sos import SosService
 from ridgemesh.incident.streams.sealing import OutdatedRosterError
 from ridgemesh.messaging.model import Location, get_notice
-from ridgemesh.messaging.store.database import open_database
 from ridgemesh.messaging.store.positions import Position
+from ridgemesh.testbed.sim.host import create_memory_database
 
 REPAIR_TIME_S = 60.0  # Until a gateway has an SOS again.
 
@@ -45,7 +45,7 @@ def change_shift(simulation, *other_stopped_nodes):
     for node in day, *simulation.handhelds, *other_stopped_nodes:
         simulation.crash_node(node)
     simulation.advance_time(600)
-    night.host.database = open_database(":memory:")
+    night.host.database = create_memory_database()
     simulation.restart_node(night)
     simulation.advance_time(20)
     return [alert for alert in list_alerts(night) if not alert.end]

@@ -10,8 +10,8 @@ from ridgemesh.crypto.envelope import Label, MessageKey
 from ridgemesh.messaging.delivery.abbreviations import SUSPENSION_S, abbreviate_record, expand_record
 from ridgemesh.messaging.delivery.records import MessageRecord, encode_record
 from ridgemesh.messaging.model import Location
-from ridgemesh.messaging.store.database import open_database
 from ridgemesh.messaging.text.compression import compress_text
+from ridgemesh.testbed.sim.host import create_memory_database
 
 HUT = Location(46.55123, 7.98765, 2310, 8)
 TEXT = "Team 4 at the hut, all ok"
@@ -66,7 +66,7 @@ def test_wrong_clock_costs_a_round_trip_and_never_a_wrong_time(network, clock_er
 
 def test_recipient_that_lost_its_reference_gets_whole_records_for_a_time(network):
     send_and_list_sizes(network, HUT)
-    network.endpoints[1].database = open_database(":memory:")
+    network.endpoints[1].database = create_memory_database()
     network.endpoints[1].restart_messenger()
     assert send_and_list_sizes(network, HUT) == [14, 21]
     assert send_and_list_sizes(network, HUT, SUSPENSION_S) == [21]

@@ -18,9 +18,9 @@ from ridgemesh.crypto.roster import Role, create_member
 from ridgemesh.crypto.roster_changes import KEY_REPLACEMENT, encode_addition, sign_change, sign_command_key
 from ridgemesh.incident.sos import SosService
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, Location
-from ridgemesh.messaging.store.database import open_database
 from ridgemesh.node.names import format_call_sign, resolve_address
 from ridgemesh.provisioning.merge import merge_rosters
+from ridgemesh.testbed.sim.host import create_memory_database
 
 LOCATION = Location(46.5, 7.25, 2140, 5)
 LONG_TEXT = "".join(chr(0x700 + index % 2 * 128 + index % 127) for index in range(500))
@@ -91,7 +91,7 @@ def test_order_is_as_long_as_a_private_message_and_is_from_command(network, send
 def test_any_coordinator_reads_a_first_message_without_a_peer(network, sender, coordinators):
     for coordinator in coordinators:
         set_online(coordinators, [coordinator])
-        sender.database = open_database(":memory:")
+        sender.database = create_memory_database()
         sender.restart_messenger()
         message = send_to_command(sender, LOCATION)
         assert len(pop_radio_sizes(network)) == 2

@@ -13,7 +13,7 @@ from ridgemesh.incident.sos import SosService
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, Location, Notice, NoticeKind, get_notice
 from ridgemesh.messaging.notices import resend_notice
 from ridgemesh.messaging.store.conversations import list_conversation_messages, list_conversations
-from ridgemesh.messaging.store.database import open_database
+from ridgemesh.testbed.sim.host import create_memory_database
 
 LONG_TEXT = Random(0).randbytes(100).hex()
 
@@ -124,7 +124,7 @@ def test_repeated_acknowledgement_of_a_coordinator_that_lost_its_disk_is_saved(n
         network.advance_time(30)
         assert recipient.get_message_status(acknowledged.acknowledgements[0]) == "delivered"
         message_ids.append(acknowledged.acknowledgements[0].message_id)
-        recipient.database = open_database(":memory:")
+        recipient.database = create_memory_database()
         recipient.restart_messenger()
         network.advance_time(1000)
     assert [message.message_id for message in sender.store.list_inbox(after_row_id=0)] == message_ids

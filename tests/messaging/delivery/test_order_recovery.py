@@ -20,8 +20,8 @@ from ridgemesh.messaging.delivery.records import (
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, Location
 from ridgemesh.messaging.notices import resend_message
 from ridgemesh.messaging.store.conversations import list_conversation_messages
-from ridgemesh.messaging.store.database import open_database
 from ridgemesh.messaging.store.positions import Position, list_newest_positions, list_track
+from ridgemesh.testbed.sim.host import create_memory_database
 
 DAY_S = 86_400
 GROUP_KEYS = Mock(get_confidential_group_key=lambda: bytes(32), list_group_keys=lambda: [bytes(32)])
@@ -48,7 +48,7 @@ def copy_log(source, destination):
 
 
 def lose_database(endpoint, clock_error_s):
-    endpoint.database, endpoint.clock_error_s = open_database(":memory:"), clock_error_s
+    endpoint.database, endpoint.clock_error_s = create_memory_database(), clock_error_s
     endpoint.reboot_host()
     endpoint.network.advance_time(3)
 
@@ -237,7 +237,7 @@ def test_next_shift_without_the_log_of_a_fast_clock_writes_the_newest_order(netw
 def test_pending_message_of_a_restored_backup_stays_older(network, sender, recipient):
     sender.has_route = False
     message = sender.send_message(recipient, "Send the helicopter", expiry_s=DAY_S)
-    backup = open_database(":memory:")
+    backup = create_memory_database()
     sender.database.backup(backup)
     sender.store.mark_failed(message.message_id)
     sender.restart_messenger()

@@ -13,7 +13,7 @@ from ridgemesh.crypto.identity import verify_signature
 from ridgemesh.crypto.proof import compute_message_id, create_proof, get_signed_bytes
 from ridgemesh.messaging.delivery.records import encode_canonical_message, parse_record
 from ridgemesh.messaging.model import Location, Notice, NoticeKind
-from ridgemesh.messaging.store.database import open_database
+from ridgemesh.testbed.sim.host import create_memory_database
 
 # Two-byte characters from alternating Unicode blocks do not compress.
 LONGEST_TEXT = "".join(chr(0x700 + index % 2 * 128 + index % 127) for index in range(2048))
@@ -154,7 +154,7 @@ def test_expired_message_is_not_sent_while_its_failure_cannot_be_saved(network, 
 def test_sender_with_rolled_back_database_and_clock_sends_a_new_message(network, sender, recipient):
     network.get_utc_s = lambda: UTC_ORIGIN_S
     for _ in range(3):
-        sender.database = open_database(":memory:")
+        sender.database = create_memory_database()
         sender.restart_messenger()
         sender.send_message(recipient, "on scene")
         network.advance_time(10)

@@ -4,9 +4,9 @@ import pytest
 from support.messaging import MemberNetwork
 
 from ridgemesh.incident.log import IncidentLog
-from ridgemesh.messaging.store.database import open_database
 from ridgemesh.messaging.store.mesh_offsets import merge_mesh_offsets
 from ridgemesh.messaging.store.salvage import Salvager
+from ridgemesh.testbed.sim.host import create_memory_database
 
 TIMEBASE_ID = b"mesh"
 
@@ -23,7 +23,7 @@ def merge_databases(endpoint, images, directory):
     paths = [directory / str(index) for index in range(len(images))]
     for path, image in zip(paths, images, strict=True):
         path.write_bytes(image)
-    endpoint.database, address = open_database(":memory:"), endpoint.identity.address
+    endpoint.database, address = create_memory_database(), endpoint.identity.address
     salvager = Salvager(
         endpoint.database,
         lambda store: IncidentLog(store, address, endpoint.network.roster),
@@ -42,7 +42,7 @@ def test_restored_order_expires_by_its_true_age(tmp_path, steady_lead_s, downtim
     boot_host(node)
     node.clock_error_s = 0
     order = node.send_message(peer, "Cross the river now", expiry_s=3600)
-    backup, node.database = node.database.serialize(), open_database(":memory:")
+    backup, node.database = node.database.serialize(), create_memory_database()
     boot_host(node, 60)
     node.send_message(peer, "From the empty disk")
     merge_databases(node, [backup, node.database.serialize()], tmp_path)

@@ -8,11 +8,11 @@ import pytest
 
 from ridgemesh.backbone.serialization import pack_value
 from ridgemesh.core.errors import MalformedPacketError
-from ridgemesh.messaging.store.database import open_database
 from ridgemesh.messaging.store.messages import MessageStore
 from ridgemesh.messaging.store.versioned import merge_record, read_record
 from ridgemesh.messaging.versioned.codec import encode_records, parse_records
 from ridgemesh.messaging.versioned.core import VersionedRecord
+from ridgemesh.testbed.sim.host import create_memory_database
 
 EMPTY = VersionedRecord(9, b"key")
 DATA = ["", "Sweep the north gully", "ü", b"", b"\0\1", 0, -5, 2**40, None]
@@ -51,7 +51,7 @@ def test_any_order_and_duplication_of_merges_gives_one_record(seed, has_rollback
         while len(copies) > 1:  # Any grouping, too.
             copies.insert(random.randrange(len(copies) - 1), copies.pop().merge(copies.pop()))
         assert copies == [expected] and encode_records(copies) == encode_records([expected])
-    with closing(open_database(":memory:")) as database:
+    with closing(create_memory_database()) as database:
         for state in random.sample(states * 2, 2 * len(states)):
             merge_record(MessageStore(database), *parse_records(encode_records([state])))
         assert read_record(MessageStore(database), *EMPTY[:2]) == expected

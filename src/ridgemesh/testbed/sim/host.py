@@ -37,7 +37,7 @@ def _get_database_template() -> sqlite3.Connection:
     return open_database(":memory:")
 
 
-def _create_database() -> sqlite3.Connection:
+def create_memory_database() -> sqlite3.Connection:
     """Return an empty message database. A copy is many times quicker than running the migrations."""
     database = open_database(":memory:", schema_version=0)
     _get_database_template().backup(database)
@@ -65,7 +65,7 @@ class SimulatedHost:
         self.custody_flash: SimulatedFlash | None = None
         # A node changes this in place, at the point where the daemon would have stored the change.
         self.membership = district.get_membership(name)
-        self.database = _create_database() if self.role in ENDPOINT_ROLES else None
+        self.database = create_memory_database() if self.role in ENDPOINT_ROLES else None
         self._random = create_random(scenario.seed, f"host/{name}")
         self.utc_error_s = self._random.uniform(-UTC_ERROR_S_MAX, UTC_ERROR_S_MAX)
         self._scenario = scenario
