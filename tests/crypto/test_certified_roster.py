@@ -1,4 +1,4 @@
-"""Who a node takes for a member, given its certificates, its statement and its clock."""
+"""Which members a node accepts, given its certificates, its statement and its clock."""
 
 from itertools import permutations
 

@@ -132,7 +132,7 @@ def create_proof(packet_hash: bytes, signature: bytes) -> BackbonePacket:
 def create_path_request(
     address: bytes, random: Random, transport_id: bytes = b"", tag: bytes = b""
 ) -> BackbonePacket:
-    """A request that passes another one on keeps its `tag`, so that hubs drop it if it loops."""
+    """A forwarded request keeps its `tag`, so that hubs drop it if it loops."""
     body = address + transport_id + (tag or random.randbytes(_TAG_BYTES))
     return BackbonePacket(PacketType.DATA, PATH_REQUEST_ADDRESS, body, DestinationType.PLAIN)
 

@@ -1,4 +1,4 @@
-"""What the commands that send or show a photo share."""
+"""Options and output shared by the commands that send or show a photo."""
 
 from base64 import b64decode
 from pathlib import Path

@@ -20,7 +20,7 @@ from ridgemesh.provisioning.guests import open_delegate
 from ridgemesh.provisioning.merge import is_ancestor, is_included
 from ridgemesh.provisioning.update_file import UpdateFile, describe_roster, read_update_file
 
-# As hexadecimal, either fits the body of one request.
+# In hexadecimal, each batch fits the body of one request.
 _PAGE_BATCH_COUNT = 64
 _CERTIFICATE_BATCH_COUNT = 32
 
@@ -32,7 +32,7 @@ def send_certificates(client: NodeClient, certificates: Iterable[bytes]) -> None
 
 
 def _send_snapshot(client: NodeClient, snapshot: Snapshot) -> None:
-    with suppress(StorageError):  # It is in force anyway, and `is_saved` reports the failure.
+    with suppress(StorageError):  # The change applies in memory, and `is_saved` reports the failure.
         client.apply_membership_item("snapshot", snapshot.encode())
 
 
@@ -67,7 +67,7 @@ def _includes_revocations(roster: CertifiedRoster, other: CertifiedRoster) -> bo
 
 
 def _is_forked(roster: CertifiedRoster, node_roster: CertifiedRoster) -> bool:
-    """Return whether neither includes the other, given that their founding rosters have one history."""
+    """Return whether neither roster includes the other. Their founding rosters must share one history."""
     has_records = roster.statements.current or not roster.certificates.is_empty
     if has_records and roster.founding.number < node_roster.founding.number:
         return True

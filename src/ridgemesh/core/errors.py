@@ -21,4 +21,4 @@ class StorageError(OSError):
 
 
 class RestartRequiredError(Exception):
-    """Ends a node for a remote command or a failed trial of settings. Its process then starts again."""
+    """Stops a node for a remote command or a failed trial of settings. Its process then restarts."""

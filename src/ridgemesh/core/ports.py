@@ -46,7 +46,7 @@ class RadioParameters:
     frequency_count: int = 1  # The district's frequencies are numbered from 0.
     # After `ModemPort.tune_frequency`, the modem is inactive for this long. None if it cannot retune.
     retune_s: float | None = 0.05
-    follows_planner: bool = True  # No setting. The testbed clears it when it gives the plan of cells itself.
+    follows_planner: bool = True  # Not a setting. The testbed clears it when it supplies the cell plan.
     # A LoRa modem's driver states the rest. They are no settings.
     lora: LoraSettings | None = None
     lora_header_bytes: int = 0  # Added by the firmware to each LoRa packet.
@@ -143,7 +143,7 @@ class UplinkPort(Protocol):
         """Return whether the socket's buffer is full, so that a few more writes would be dropped."""
 
     def count_unsent_bytes(self) -> int:
-        """Return how much a further write would wait behind, in the process and in the socket."""
+        """Return the bytes queued ahead of a further write, in the process and in the socket."""
 
     def open_connection(self, hub_index: int) -> None:
         """Abandon any connection and start a new one.

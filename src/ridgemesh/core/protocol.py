@@ -1,6 +1,6 @@
 """The versions that radio frames, members' backbone datagrams and health reports state."""
 
-# Raise it once in each release that changes either format. A node counts other versions and reads none.
+# Increment it once per release that changes either format. A node counts and drops other versions.
 PROTOCOL_VERSION = 4
 
 # The version of pyproject.toml, which health reports state. Reading it would load several large modules.

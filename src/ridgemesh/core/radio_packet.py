@@ -46,7 +46,7 @@ def is_for_outsider(kind: int, destination: int) -> bool:
 
 
 class Packet(NamedTuple):
-    """A packet that `is_bulk` yields to all others, and any relay may drop it. No emergency is bulk."""
+    """A packet that `is_bulk` has the lowest priority, and any relay may drop it. No emergency is bulk."""
 
     kind: PacketKind
     source: int

@@ -6,10 +6,10 @@ KEY_BYTES = 2
 
 
 class RecordCache:
-    """Maps nonzero 16-bit keys to `value_bytes` bytes, and evicts the record that was stored longest ago.
+    """Maps nonzero 16-bit keys to `value_bytes` bytes, and evicts the least recently stored record.
 
-    The newest record ends at `end_offset` of `buffer`. Another owner may take the bytes before
-    `get_start_offset()`, if it never splits a key, and zeroes the bytes when it gives them back.
+    The newest record ends at `end_offset` of `buffer`. Another owner may use the bytes before
+    `get_start_offset()`, if it never splits a key and zeroes the bytes on release.
     """
 
     def __init__(

@@ -1,7 +1,7 @@
 """The fixed blocks of short addresses that follow those of the founding roster.
 
-An address gives its role, so a relay carries a member whose certificate it has never seen. It also gives the
-copy of the authority that may issue it, so a restored backup does not repeat the addresses of the original.
+An address encodes its role, so a relay forwards for a member without having its certificate. It also encodes
+the copy of the authority that may issue it, so a restored backup does not reissue the original's addresses.
 """
 
 from ridgemesh.crypto.roster import SIGNER_COUNT_MAX, Role

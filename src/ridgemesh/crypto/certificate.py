@@ -1,4 +1,4 @@
-"""A member's certificate, which the authority or a delegate signs. docs/internals/certificates.md has it.
+"""A member's certificate, signed by the authority or a delegate. See docs/internals/certificates.md.
 
 A certificate is self-contained: that of a delegate's guest includes the delegation.
 """
@@ -46,7 +46,7 @@ _PART_BYTES = (
 
 
 class RefusalCause(IntEnum):
-    """Why a certificate admits nobody. A gateway sends the value to the handheld."""
+    """The reason that a certificate is refused. A gateway sends the value to the handheld."""
 
     FORGED = 1
     OVER_DELEGATED = 2
@@ -69,7 +69,7 @@ class Delegation(NamedTuple):
     key_epoch: int
     first_address: int
     last_address: int
-    expiry_s: int  # Unix time. No guest outlasts it.
+    expiry_s: int  # Unix time. It bounds the expiry of every guest.
     signing_key: bytes  # The delegate's Ed25519 public key.
     signature: bytes = b""
 
@@ -92,8 +92,8 @@ class Delegation(NamedTuple):
 
 class Certificate(NamedTuple):
     member: Member
-    key_epoch: int  # The issuer's newest. A revocation in a later epoch voids the certificate.
-    expiry_s: int = NO_EXPIRY  # Unix time. Only a guest has one.
+    key_epoch: int  # The issuer's current epoch. A revocation in a later epoch voids the certificate.
+    expiry_s: int = NO_EXPIRY  # Unix time. Set only for a guest.
     proof_key: bytes = b""
     command_grant: bytes = b""  # A coordinator's `COMMAND_GRANT` of the generation in which it was added.
     delegation: Delegation | None = None
@@ -132,7 +132,7 @@ def sign_certificate(certificate: Certificate, issuer: Identity) -> bytes:
 
 @cache_in_simulation(MEMBER_COUNT_MAX)
 def parse_certificate(data: bytes) -> Certificate:
-    """Check the syntax of `data`, but no signature."""
+    """Parse `data` without verifying any signature."""
     try:
         return _parse_fields(data)
     except (struct.error, ValueError) as error:
@@ -173,7 +173,7 @@ def _parse_fields(data: bytes) -> Certificate:
 
 
 def verify_certificate(data: bytes, authority_public_key: bytes) -> Certificate:
-    """Check the signatures and a delegate's limits. Revocation and expiry are the roster's to check."""
+    """Verify the signatures and a delegate's limits. The roster checks revocation and expiry."""
     certificate = parse_certificate(data)
     member, delegation = certificate.member, certificate.delegation
     signing_key = delegation.signing_key if delegation else authority_public_key

@@ -26,7 +26,7 @@ def compute_fingerprint(data: bytes) -> int:
 
 
 class CertificateStore:
-    """It verifies nothing. Slot n holds the certificate of short address n, and the archive follows."""
+    """Stores certificates without verification. Slot n is for short address n, and the archive follows."""
 
     def __init__(self, register: Register) -> None:
         self._register = register
@@ -38,7 +38,7 @@ class CertificateStore:
         return ADDRESS_COUNT + min(self._archived_count, ARCHIVE_COUNT)
 
     def rebuild_columns(self) -> None:
-        """Call this at a start, because a power loss can separate a slot from its columns."""
+        """Call it at start-up, because a power loss can leave the columns inconsistent with the slots."""
         slots = range(self._slot_count)
         self._write_columns(0, [self._register.read_slot(CERTIFICATES, slot) for slot in slots])
 
@@ -62,7 +62,7 @@ class CertificateStore:
                 yield certificate, slot >= ADDRESS_COUNT
 
     def list_short_addresses(self, role: Role | None = None) -> list[int]:
-        """Return those that have a certificate, of `role` or of any, in ascending order."""
+        """Return the short addresses that have a certificate, optionally of `role`, in ascending order."""
         if self.is_empty:
             return []
         if role is None:
@@ -91,7 +91,7 @@ class CertificateStore:
         self._write_columns(short_address, [data])
 
     def archive_certificate(self, data: bytes) -> None:
-        """Keep `data` for the messages that name its member. A full archive loses its oldest certificate."""
+        """Archive `data`, which old messages refer to. A full archive evicts its oldest certificate."""
         if any(
             is_archived for _, is_archived in self.find_certificates(parse_certificate(data).member.address)
         ):

@@ -1,7 +1,7 @@
-"""A node's view of the members: the founding roster, the certificates that it holds, and the statement.
+"""A node's view of the members: the founding roster, the stored certificates, and the statement.
 
-`get_member` says who a device is, and needs its certificate. `get_role` says whether the radio carries its
-frames, and needs none. docs/reference/security.md lists the invariants.
+`get_member` returns a device's identity, and needs its certificate. `get_role` determines whether the radio
+forwards its frames, and needs no certificate. docs/reference/security.md lists the invariants.
 """
 
 from collections import OrderedDict
@@ -37,7 +37,7 @@ from ridgemesh.crypto.statement_store import StatementStore
 
 # A sender needs the statement to get the district key, so only messages in transit have an older key.
 COMMAND_KEY_AGE_MAX_S = 7 * 86400
-EXPIRY_SUSPENSION_S = 12 * 3600  # After an expired guest's last emergency, so that command can answer it.
+EXPIRY_SUSPENSION_S = 12 * 3600  # From an expired guest's last emergency, so that `command` can answer it.
 
 _SUSPENSION_COUNT_MAX = 32
 
@@ -64,14 +64,15 @@ class CertifiedRoster(Roster):
         self.register = register or Register()
         self.own_short_address = own_short_address
         self.certificates = CertificateStore(self.register)
-        self.accepted_epoch_min = 0  # That of the oldest district key that the node accepts.
+        self.accepted_epoch_min = 0  # The epoch of the oldest district key that the node accepts.
         self.get_utc_s: Callable[[], float] = lambda: 0.0  # A relay has no clock.
-        self.requested_call_sign = ""  # Until the handheld has sent its lookup.
+        self.requested_call_sign = ""  # Cleared when the handheld sends its lookup.
         self.absent_call_sign = ""  # That of the last lookup for which a gateway has no member.
         self._has_archive = has_archive
         self._suspension_ends_s: OrderedDict[int, float] = OrderedDict()  # By short address.
         self._missing_addresses: set[int] | None = None
-        self._command_keys: tuple[StatementHead | None, list[CommandKey]] = None, []  # Only a coordinator's.
+        # Cached only at a coordinator.
+        self._command_keys: tuple[StatementHead | None, list[CommandKey]] = None, []
         self.replace_founding(founding._data)
 
     def __copy__(self) -> "CertifiedRoster":
@@ -96,7 +97,7 @@ class CertifiedRoster(Roster):
 
     @contextmanager
     def record_misses(self) -> Iterator[set[int]]:
-        """Collect the short addresses that are asked for meanwhile, and may have a valid certificate."""
+        """Collect the short addresses that the enclosed code queries without finding a valid certificate."""
         self._missing_addresses = set()
         try:
             yield self._missing_addresses
@@ -115,7 +116,7 @@ class CertifiedRoster(Roster):
         return bool(self.requested_call_sign)
 
     def replace_founding(self, data: bytes | mmap) -> None:
-        """Take the verified `data` as the founding roster. A statement for another one is ignored."""
+        """Set the founding roster to the verified `data`. A statement for another roster is ignored."""
         self.founding = copy(self.founding)
         self.founding.replace_data(data)
         self.replace_data(data)
@@ -133,10 +134,10 @@ class CertifiedRoster(Roster):
         return is_new
 
     def store_certificate(self, data: bytes) -> bool:
-        """Return whether `data` is now the certificate of its short address, and was not before.
+        """Return whether `data` has become the certificate of its short address.
 
-        A void certificate is kept unless there is a later one, because it names the sender of old messages.
-        Raise `CertificateError` for one that this node cannot keep.
+        A void certificate is stored unless a later one exists, because it identifies the sender of old
+        messages. Raise `CertificateError` for a certificate that this node cannot accept.
         """
         short_address = parse_certificate(data).member.short_address
         stored_data = self.certificates.read_data(short_address)
@@ -145,7 +146,7 @@ class CertifiedRoster(Roster):
         certificate = verify_certificate(data, self.authority_public_key)
         self._check_issuer(certificate)
         stored = parse_certificate(stored_data) if stored_data else None
-        if stored and self._is_delegate_revoked(certificate):  # It could sign enough to flush the archive.
+        if stored and self._is_delegate_revoked(certificate):  # A revoked delegate could flood the archive.
             return False
         is_newer = stored is None or self._is_replacement(certificate, stored)
         if stored and stored.member.address != certificate.member.address and self._has_archive:
@@ -225,9 +226,9 @@ class CertifiedRoster(Roster):
         return None
 
     def get_role(self, short_address: int) -> Role | None:
-        """Without a valid certificate, return the role of the block, unless a revoked device may be using it.
+        """Without a valid certificate, return the address block's role, unless a revoked device may use it.
 
-        That lasts until the district key of the device is retired. Only a handheld's address is then reused.
+        A revoked address has no role until its district key is retired. Only a handheld's address is reused.
         """
         if short_address <= self._member_count:
             is_revoked = self.statements.revocation_epoch_max and self._is_revoked_founder(short_address)
@@ -246,7 +247,7 @@ class CertifiedRoster(Roster):
         return None if revocation_epoch or role is Role.COORDINATOR else role
 
     def estimate_member_count(self) -> int:
-        """A radio holds at least the certificates that were issued before its own."""
+        """Return a lower bound, since a node has at least the certificates issued before its own."""
         return len(self) + self.certificates.count_certificates(len(self) + 1)
 
     def may_share_team(self, short_address: int, teammate: int) -> bool:
@@ -257,7 +258,7 @@ class CertifiedRoster(Roster):
         return all(map(self.get_role, addresses))
 
     def get_relay_index(self, short_address: int) -> int:
-        """The indexes of a block descend from 255, so that they depend on no certificate."""
+        """Indexes in an address block descend from 255, so that they depend on no certificate."""
         relays, gateways = ROLE_ADDRESSES[Role.RELAY], ROLE_ADDRESSES[Role.GATEWAY]
         if short_address > len(self) and short_address in relays:
             return 255 - 2 * (short_address - relays.start) % 256
@@ -266,7 +267,7 @@ class CertifiedRoster(Roster):
         return super().get_relay_index(short_address)
 
     def list_routers(self, relay_indexes: Sequence[int]) -> list[int]:
-        """A shared index names a founder, or else the first address of its block."""
+        """An index that routers share resolves to a founder, or else to the first address of its block."""
         routers = []
         for index in relay_indexes:
             block = ROLE_ADDRESSES[Role.RELAY if index % 2 else Role.GATEWAY]
@@ -282,7 +283,7 @@ class CertifiedRoster(Roster):
         return None if member is None or member.is_revoked else member
 
     def find_record(self, address: bytes) -> Member | None:
-        """Of several certificates for one key, prefer a valid one, and then the one that lasts longest."""
+        """Of several certificates for one key, prefer a valid one, and then the latest expiry."""
         if member := super().find_record(address):
             return member
         candidates = []
@@ -431,7 +432,8 @@ class CertifiedRoster(Roster):
             raise CertificateError(
                 RefusalCause.CONFLICT, f"short address {member.short_address} is a founding member's"
             )
-        if certificate.delegation and certificate.key_epoch > self.key_epoch:  # No revocation would void it.
+        # No known revocation could void it.
+        if certificate.delegation and certificate.key_epoch > self.key_epoch:
             raise CertificateError(
                 RefusalCause.PREMATURE,
                 f"guest {member.call_sign!r} was admitted in key epoch {certificate.key_epoch}, "
@@ -439,7 +441,7 @@ class CertifiedRoster(Roster):
             )
 
     def _is_replacement(self, certificate: Certificate, stored: Certificate) -> bool:
-        """A valid certificate yields only to a renewal of its key, or a delegate's to the authority's."""
+        """Only its renewal replaces a valid certificate, or the authority's if a delegate issued it."""
         is_void, is_stored_void = (
             self.check_certificate(item, self.statement_time_s) is not None for item in (certificate, stored)
         )

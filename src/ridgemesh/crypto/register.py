@@ -1,7 +1,7 @@
-"""Fixed tables on a disk, in which a node keeps the statement and the certificates that it has verified.
+"""Fixed tables on a disk, in which a node stores the statement and the certificates that it has verified.
 
-They take no memory while the disk works. A change is in force at once, and stays in memory until it is saved,
-so that a revocation also takes effect on a failed disk. Without a disk, all of it stays in memory.
+They use no memory while the disk works. A change takes effect immediately and stays in memory until it is
+saved, so that a revocation also applies on a failed disk. Without a disk, all tables stay in memory.
 """
 
 import struct
@@ -14,7 +14,7 @@ from ridgemesh.crypto.certificate import CERTIFICATE_BYTES_MAX
 from ridgemesh.crypto.statement import PAGE_BYTES_MAX, PAGE_COUNT_MAX
 
 ADDRESS_COUNT = 8192
-ARCHIVE_COUNT = 24_576  # Certificates whose short address was issued again. Their slots follow the others.
+ARCHIVE_COUNT = 24_576  # Certificates whose short address was reissued. Their slots follow the others.
 
 _BLOCK_BYTES = 4096
 _EMPTY_BLOCK = bytes(_BLOCK_BYTES)
@@ -62,7 +62,7 @@ class Register:
         return self._flash is None or not self._unsaved_blocks
 
     def save_changes(self, is_durable: bool) -> None:
-        """May raise `StorageError`. A power loss can discard any part of what is not `is_durable`."""
+        """May raise `StorageError`. Unless `is_durable`, a power loss can discard any part of the changes."""
         if self._flash is None or not self._unsaved_blocks:
             return
         for index, block in sorted(self._unsaved_blocks.items()):

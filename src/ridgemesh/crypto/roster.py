@@ -176,11 +176,11 @@ class Roster:
         return member is not None and other is not None and member.team == other.team
 
     def request_call_sign(self, call_sign: str) -> bool:
-        """Return whether the node will ask the district for the member with the unknown `call_sign`."""
+        """Request a lookup of the unknown `call_sign`, and return whether the node will send it."""
         return False
 
     def suspend_expiry(self, short_address: int) -> None:
-        """Take an expired guest for a member again, because it has an emergency."""
+        """Temporarily readmit the expired guest at `short_address`, which has an emergency."""
 
     def get_call_sign(self, short_address: int) -> str | None:
         member = self.get_member(short_address)

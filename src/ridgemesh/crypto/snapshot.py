@@ -1,4 +1,4 @@
-"""The signed records of a district in one piece, for files. Each is verified when it is imported."""
+"""The signed records of a district, serialized for files. Each is verified on import."""
 
 from contextlib import suppress
 
@@ -38,7 +38,7 @@ def export_snapshot(roster: CertifiedRoster, delegations: tuple[bytes, ...] = ()
 
 
 def import_statement(roster: CertifiedRoster, snapshot: Snapshot) -> None:
-    """Take the statement of `snapshot` if it is newer, down to the first page that is omitted."""
+    """Import the statement of `snapshot` if it is newer, stopping at the first omitted page."""
     if snapshot.head:
         roster.receive_head(snapshot.head)
     statements = roster.statements

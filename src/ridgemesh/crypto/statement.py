@@ -1,8 +1,8 @@
-"""The authority's cumulative statement: the key epoch, every revocation, the key of `command`, and
-the certificates of coordinators, which every handheld needs for their broadcasts.
+"""The authority's cumulative statement: the key epoch, revocations, and the key of `command`.
 
-Its entries form an append-only list. The signed head has the newest ones, and the hash of the page with the
-next older ones, and so on. Pages never change, so a node fetches only those that it lacks, newest first, and
+It also has the coordinators' certificates, which every handheld needs for their broadcasts. Its entries form
+an append-only list. The signed head has the newest entries and the hash of the last page, and each page has
+the hash of the previous one. Pages are immutable, so a node fetches only the missing ones, newest first, and
 verifies each on arrival.
 """
 
@@ -53,7 +53,7 @@ class CommandGrant(NamedTuple):
 
 
 class CertificatePart(NamedTuple):
-    """The parts of one certificate have its size, its bytes, and zeros."""
+    """Concatenated, the parts of one certificate are its size, its bytes, and zero padding."""
 
     short_address: int
     part_index: int
@@ -81,7 +81,7 @@ class StatementHead(NamedTuple):
     number: int
     key_epoch: int
     merge_number: int
-    issued_at_s: int  # A guest that has expired by then does not get the key of `key_epoch`.
+    issued_at_s: int  # A guest that has expired by this time does not get the key of `key_epoch`.
     page_count: int
     page_hash: bytes
     entries: tuple[Entry, ...]
@@ -138,7 +138,7 @@ def parse_page(data: bytes) -> Page:
 
 
 def _encode_signed_bytes(founding: Roster, body: bytes) -> bytes:
-    """Short addresses have a meaning only together with the founding roster."""
+    """Bind `body` to the founding roster, which defines the short addresses."""
     return _DOMAIN + founding.get_signature(founding.number) + body
 
 

@@ -1,7 +1,7 @@
-"""A node's newest complete statement, and the one whose pages it is still fetching.
+"""A node's newest complete statement, and the pending one whose pages it is fetching.
 
-Two rules make a fork or a replay harmless: a revocation is never forgotten, and neither the key epoch nor the
-generation of the command key ever falls.
+Two invariants protect against forks and replays: a revocation is permanent, and neither the key epoch nor the
+generation of the command key ever decreases.
 """
 
 from collections.abc import Iterable, Iterator
@@ -35,7 +35,8 @@ class StatementStore:
     def __init__(self, register: Register, founding: Roster) -> None:
         self.current: StatementHead | None = None
         self.pending: StatementHead | None = None
-        self.missing_page: tuple[int, bytes] | None = None  # The index and hash of the next one of `pending`.
+        # The index and hash of the next page of `pending`.
+        self.missing_page: tuple[int, bytes] | None = None
         self.number = founding.number
         self.key_epoch = 0
         self.has_forked = False  # Whether `current` lacks an entry of an earlier statement.
@@ -46,7 +47,7 @@ class StatementStore:
         self._free_slot = HEAD_SLOTS[0]
         heads = []
         for slot in HEAD_SLOTS:
-            with suppress(MalformedPacketError):  # A power loss can have torn the newer one, or its pages.
+            with suppress(MalformedPacketError):  # A power loss may have torn the newer head or its pages.
                 heads.append((verify_statement(register.read_slot(SINGLETONS, slot), founding), slot))
         for statement, slot in sorted(heads, key=lambda item: item[0].number):
             self._free_slot = slot
@@ -84,7 +85,7 @@ class StatementStore:
             yield from self.current.entries
 
     def receive_head(self, data: bytes) -> bool:
-        """Return whether `data` is a statement that this node lacks. Raise if it is forged."""
+        """Return whether `data` is a newer head. Raise `MalformedPacketError` if it is forged."""
         statement = verify_statement(data, self._founding)
         if statement.number <= self.number or statement == self.pending:
             return False
@@ -128,7 +129,7 @@ class StatementStore:
         self._has_replaced_page = False
 
     def _lacks_revocation(self) -> bool:
-        """Return whether this node knows one that `current` should have. A wiped node would not."""
+        """Return whether `current` omits a known revocation, which a wiped node would then miss."""
         entries = {entry[0] for entry in self.generate_entries() if isinstance(entry, Revocation)}
         return any(
             key_epoch <= self.key_epoch and address not in entries

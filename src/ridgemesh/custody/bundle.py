@@ -1,4 +1,4 @@
-"""A self-contained envelope or proof, which any member may hold for a day. No holder can read or forge it."""
+"""A self-contained envelope or proof, which any member may store for a day but cannot read or forge."""
 
 import struct
 from hashlib import blake2s
@@ -14,7 +14,7 @@ from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES, Role, Roster
 
 BUNDLE_KEY_BYTES = 8
 BUNDLE_ID_BYTES = 8
-BUNDLE_BYTES_MAX = 550  # With the header of a packet between handhelds, `PAYLOAD_BYTES_MAX`.
+BUNDLE_BYTES_MAX = 550  # `PAYLOAD_BYTES_MAX` minus the header of a peer packet.
 LIFETIME_S_MAX = 2 * 86_400
 
 _HEADER = struct.Struct(f">BHHH{BUNDLE_ID_BYTES}s")  # flags, source, destination, lifetime in minutes, id
@@ -29,9 +29,9 @@ class Bundle(NamedTuple):
 
     source: int
     destination: int
-    id_prefix: bytes  # Of the message id, which is salted.
+    id_prefix: bytes  # The start of the salted message id.
     body: bytes
-    lifetime_s: float  # What remains. Holders share no clock, so each subtracts its own uptime.
+    lifetime_s: float  # The remaining lifetime. Holders share no clock, so each subtracts its own uptime.
     is_emergency: bool = False
     is_proof: bool = False
     # On the mesh: its source is in reach, so a retry can soon replace its proof, which then needs no receipt.
@@ -39,7 +39,7 @@ class Bundle(NamedTuple):
 
     @property
     def key(self) -> bytes:
-        """It covers the body, because no holder can check that an envelope matches `id_prefix`."""
+        """A hash that covers `body`, because no holder can check that an envelope matches `id_prefix`."""
         content = self._replace(lifetime_s=0, is_emergency=False, is_live=False).encode()
         return blake2s(content, digest_size=BUNDLE_KEY_BYTES).digest()
 

@@ -1,6 +1,6 @@
-"""Custody at a coordinator: it opens bundles, and sends its own to the handhelds that reach their recipients.
+"""Custody at a coordinator: it decrypts bundles, and sends its own to handhelds that reach the recipients.
 
-It stores none. Its messages wait in its outbox, and no gateway holds one (P3).
+It stores no bundles. Its messages stay in its outbox, and no gateway stores one (P3).
 """
 
 import math
@@ -23,7 +23,7 @@ from ridgemesh.custody.wire import NO_ROUTE, CustodyStatus, Reach, Receipt, pars
 _REACH_COUNT = 2048
 _HOLDER_WINDOW = 2  # Routine bundles that await one handheld's receipts.
 _SCAN_INTERVAL_S = 5.0
-_RETRY_INTERVAL_S, _EMERGENCY_RETRY_INTERVAL_S = 120.0, 30.0  # They double with each round of the holders.
+_RETRY_INTERVAL_S, _EMERGENCY_RETRY_INTERVAL_S = 120.0, 30.0  # Doubled after each round of the holders.
 _RETRY_INTERVAL_MAX_S = 1800.0
 
 
@@ -62,7 +62,7 @@ class CoordinatorCustody:
         return transfer.custody
 
     def describe_reaches(self, now_s: float) -> list[dict[str, Any]]:
-        """Return the best way to each member that is reached only through another handheld."""
+        """Return the best route to each member that is reachable only through another handheld."""
         get_call_sign = self._roster.get_call_sign
         return [
             {
@@ -80,7 +80,7 @@ class CoordinatorCustody:
         )
 
     def record_mentions(self, handhelds: Collection[int], now_s: float) -> None:
-        """Note that `handhelds` have just been heard through a relay."""
+        """Record that `handhelds` have just transmitted through a relay."""
         self._reaches.remove_members(handhelds)
         for handheld in handhelds:
             insert_bounded(self._heard_times_s, handheld, now_s, MEMBER_COUNT_MAX)
@@ -159,7 +159,7 @@ class CoordinatorCustody:
                 self.timer_s = now_s
 
     def _add_reaches(self, reaches: list[Reach], now_s: float) -> None:
-        """A member that a carrier has only met may have returned with it."""
+        """Add `reaches`, except a carrier's report of a member that has recently transmitted itself."""
         recent_s = now_s - REGISTRATION_INTERVAL_S
         reaches = [
             reach

@@ -1,7 +1,7 @@
-"""Custody at a gateway: it keeps what its own radio side has sent, and the proofs of that, on flash.
+"""Custody at a gateway: it stores the bundles from its own radio, and their proofs, on flash.
 
-A bundle is sent at once, again whenever its destination or a handheld that reaches it is mentioned on any
-gateway's radio, and rarely without such a mention. Each transmission passes the whitelist as any other does.
+A bundle is sent immediately, after each mention of its destination or of a handheld that reaches it on any
+gateway's radio, and otherwise at long intervals. Each transmission is subject to the whitelist.
 """
 
 import math
@@ -25,23 +25,22 @@ from ridgemesh.custody.wire import (
     parse_custody_payload,
 )
 
-RADIO_ATTEMPT_COUNT_MAX = 24  # Of one bundle for a handheld. Its sender may deposit it again.
+RADIO_ATTEMPT_COUNT_MAX = 24  # Per bundle for a handheld. The sender may deposit it again.
 
 _REACH_COUNT = 256
 GATEWAY_STORE_BYTES = GATEWAY_LIMITS.size_bytes + _REACH_COUNT * FlashReachTable.RECORD_BYTES
 
 _RECEIPT_DELAY_S, _COORDINATOR_RECEIPT_DELAY_S = 45.0, 10.0  # A proof within this time replaces the receipt.
 _RECEIPT_DUE, _LIVE_RECEIPT_DUE = 1, 2  # Values of `Entry.copy_count`.
-_RETRY_INTERVALS_S = 150.0, 600.0, 3600.0  # The last one repeats.
+_RETRY_INTERVALS_S = 150.0, 600.0, 3600.0  # The last interval repeats.
 _EMERGENCY_RETRY_INTERVALS_S = 25.0, 25.0, 60.0, 120.0, 600.0
 _COORDINATOR_RETRY_INTERVALS_S = 20.0, 40.0, 60.0  # These attempts use no airtime.
-_RELEASE_INTERVAL_S = 2.0  # Between retries, so that a backlog leaves the dispatcher room for other copies.
-_BOOT_RELEASE_INTERVAL_S = (
-    30.0  # Their destinations are probably still off, which costs each hop its retries.
-)
+_RELEASE_INTERVAL_S = 2.0  # The minimum spacing of retries, so that a backlog does not fill the dispatcher.
+# Destinations are probably offline after a boot, which costs retries at each hop.
+_BOOT_RELEASE_INTERVAL_S = 30.0
 _DEFERRAL_S, _REPLY_DEFERRAL_S = 60.0, 10.0
-_RETENTION_S = 600.0  # Of an expired message, whose entry admits the proof of its last attempt.
-_MENTION_GAP_S = 40.0  # A mention so soon after an attempt has crossed it.
+_RETENTION_S = 600.0  # An expired message's entry is kept this long, to admit the proof of its last attempt.
+_MENTION_GAP_S = 40.0  # A mention within this time of an attempt may predate its arrival.
 
 
 class GatewayPort(Protocol):
@@ -70,7 +69,7 @@ class GatewayCustody:
         return {"held": len(self.store.list_entries()), "storage_errors": self.store.error_count}
 
     def observe_radio_packet(self, packet: Packet, now_s: float) -> None:
-        """Note any packet of a handheld. If its destination has no route, have the sender use a bundle."""
+        """Record a mention of the source, and tell it to use a bundle if the destination has no route."""
         self.record_mentions([packet.source], now_s)
         if packet.kind is PacketKind.MESSAGE and (
             holders := self._reaches.list_holders(packet.destination, now_s)
@@ -81,7 +80,7 @@ class GatewayCustody:
             )
 
     def record_mentions(self, handhelds: Collection[int], now_s: float) -> None:
-        """Release the bundles of `handhelds`, which have just been heard themselves."""
+        """Schedule the bundles for `handhelds`, which have just been heard directly."""
         self._reaches.remove_members(handhelds)
         self._release_entries(handhelds, now_s)
 
@@ -175,7 +174,7 @@ class GatewayCustody:
         is_for_handheld = self._roster.get_role(proof.destination) is Role.HANDHELD
         account = proof.destination if is_for_handheld else proof.source
         entry = self.store.add_bundle(proof, account, depositor, True, now_s)
-        if entry is None:  # It is sent once, and the sender's next attempt brings another.
+        if entry is None:  # Send it once. The sender's next attempt produces another proof.
             self._port.send_custody_packet(
                 proof.create_packet(self._address, holder or proof.destination), now_s, True
             )
@@ -185,7 +184,7 @@ class GatewayCustody:
         return entry is not None
 
     def _apply_receipt(self, receipt: Receipt, sender: int) -> None:
-        """A message stays until its proof. A proof stays until its destination or a forwarder has it."""
+        """Remove a proof once its destination or a forwarder has it. A message is kept until its proof."""
         entry = self.store.find_entry(receipt.key)
         if entry is None or receipt.status is CustodyStatus.FULL:
             return
@@ -211,13 +210,11 @@ class GatewayCustody:
                 and entry.status != CustodyStatus.WAITING
             ):
                 sent_s = self.store.convert_time_s(entry.due_s) - self._get_retry_interval_s(entry)
-                entry.status = (
-                    CustodyStatus.WAITING
-                )  # Until the attempt, so that further mentions add nothing.
+                entry.status = CustodyStatus.WAITING  # Further mentions are ignored until the attempt.
                 self._set_due_time(entry, min(max(now_s, sent_s + _MENTION_GAP_S), now_s + _MENTION_GAP_S))
 
     def _send_entry(self, entry: Entry, now_s: float, target: int = 0) -> None:
-        """Without a `target`, attempts go in turn to each handheld that reaches the destination and to it."""
+        """Without a `target`, attempts rotate over the destination and the handhelds that reach it."""
         is_for_handheld = self._roster.get_role(entry.destination) is Role.HANDHELD
         if is_for_handheld and entry.attempt_count >= RADIO_ATTEMPT_COUNT_MAX:
             self.store.remove_entry(entry)
@@ -235,7 +232,7 @@ class GatewayCustody:
             if self._port.send_custody_packet(bundle.create_packet(self._address, target), now_s, is_reply):
                 entry.attempt_count, entry.status = entry.attempt_count + 1, CustodyStatus.FULL
                 self._schedule_retry(entry, now_s)
-            else:  # A refusal is no attempt.
+            else:  # A refusal does not count as an attempt.
                 self._set_due_time(entry, now_s + (_REPLY_DEFERRAL_S if is_reply else _DEFERRAL_S))
 
     def _get_retry_interval_s(self, entry: Entry) -> float:

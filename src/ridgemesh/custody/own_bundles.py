@@ -1,4 +1,4 @@
-"""Which of a handheld's pending messages are also bundles, and how many carriers may take each."""
+"""Selects the pending messages that a handheld also sends as bundles, and limits their copies."""
 
 import math
 from dataclasses import dataclass, field
@@ -8,7 +8,7 @@ from ridgemesh.custody.ports import EndpointPort, MessageClass, PendingMessage
 from ridgemesh.custody.reach import REACH_LIFETIME_S
 from ridgemesh.custody.store import MEMBER_EMERGENCY_QUOTA, BundleStore, Entry
 
-# The carriers that take a copy at once. As many again may take one if they come into range later.
+# The initial copy limits. They are doubled for carriers that come into range later.
 COPY_COUNTS = {
     MessageClass.EMERGENCY: 8,
     MessageClass.ROUTINE: 6,
@@ -30,12 +30,12 @@ _HINT_COUNT_MAX = 64
 
 @dataclass(slots=True)
 class OwnBundle:
-    """What is known of an own bundle since the boot."""
+    """The volatile state of a bundle that this node has created."""
 
     message_class: MessageClass
     created_s: float
-    needs_gateway: bool = True  # Otherwise the outbox's own attempts suffice while there is a route.
-    carriers: set[int] = field(default_factory=set)  # They have taken or refused a copy.
+    needs_gateway: bool = True  # If False, the outbox's own attempts suffice while there is a route.
+    carriers: set[int] = field(default_factory=set)  # The carriers that have accepted or refused a copy.
     unconfirmed_carriers: set[int] = field(default_factory=set)
 
 
@@ -112,7 +112,7 @@ class OwnBundles:
         return message.message_class is MessageClass.EMERGENCY or now_s >= discovery.isolation_start_s
 
     def _needs_gateway(self, message: PendingMessage, now_s: float) -> bool:
-        """A recipient without a route gets a bundle at once. One that may be off gets it after a timeout."""
+        """Return whether the recipient has no route, or may be offline because `message` has timed out."""
         is_hinted = now_s < self._hints_s.get(message.destination, -math.inf) + REACH_LIFETIME_S
         is_personal = message.message_class <= MessageClass.ROUTINE and message.is_for_handheld
         is_dependent = self._discovery.find_next_hop(message.destination, now_s) is not None

@@ -1,4 +1,4 @@
-"""Through which handhelds the members without a route are reached. It is soft state."""
+"""Soft state that maps each member without a route to the handhelds that reach it."""
 
 import struct
 from collections.abc import Collection
@@ -13,7 +13,7 @@ from ridgemesh.custody.wire import NO_ROUTE, REACH_COUNT_MAX, Reach
 REGISTRATION_INTERVAL_S = 600.0
 REACH_LIFETIME_S = 2.5 * REGISTRATION_INTERVAL_S
 
-_HOLDER_COUNT_MAX = 3  # For one member. Senders take them in turn, so a modified one blocks no other.
+_HOLDER_COUNT_MAX = 3  # Per member. Senders rotate over the holders, so a malicious holder blocks no other.
 _RECORD = struct.Struct(">HHBd")
 
 
@@ -25,7 +25,7 @@ class ReachRecord(NamedTuple):
 
 
 class ReachTable:
-    """A full table forgets its oldest record."""
+    """A full table evicts its oldest record."""
 
     def __init__(self, capacity: int) -> None:
         self._capacity = capacity
@@ -58,7 +58,7 @@ class ReachTable:
         return added
 
     def remove_members(self, members: Collection[int]) -> None:
-        """Note that `members` have a route of their own."""
+        """Remove the records of `members`, which have a route of their own."""
         records = self._load_records()
         if any(record.member in members for record in records):
             self._store_records([record for record in records if record.member not in members])
@@ -71,7 +71,7 @@ class ReachTable:
 
 
 class FlashReachTable(ReachTable):
-    """A gateway has no memory for the records. It never syncs them, and ignores those of an earlier boot."""
+    """Keeps the records on flash to save memory. They are never synced, and are ignored after a reboot."""
 
     RECORD_BYTES = _RECORD.size
 

@@ -41,14 +41,14 @@ _CLOCK_BYTES, _SUMMARY_BYTES, _STATE_BYTES = (
 )
 _ENTRY_BYTES = _SUMMARY_BYTES + _STATE_BYTES
 _INDEX_OFFSET = 2 * _CLOCK_BYTES
-_EXTENSION_MIN_S = 600.0  # A duplicate's lifetime differs by less, through rounding and delays.
+_EXTENSION_MIN_S = 600.0  # Rounding and delays change a duplicate's lifetime by less than this.
 
 
 class StoreLimits(NamedTuple):
     slot_count: int
-    emergency_reserve: int  # The slots that routine bundles leave free.
-    own_reserve: int  # The slots that other members' bundles leave free.
-    depositor_quota: int  # The bundles from one neighbor, which could otherwise name any source.
+    emergency_reserve: int  # The slots that routine bundles may not use.
+    own_reserve: int  # Slots reserved for this node's own bundles.
+    depositor_quota: int  # The quota of one neighbor, which could otherwise claim any source.
 
     @property
     def size_bytes(self) -> int:
@@ -70,14 +70,14 @@ class Entry:
     id_prefix: bytes
     is_emergency: bool
     is_proof: bool
-    is_inbound: bool  # It travels away from the network.
-    account: int  # The member whose quota it uses.
-    depositor: int  # The node that handed it over, or 0 for this node's own.
+    is_inbound: bool  # The bundle travels away from the network.
+    account: int  # The member whose quota is charged.
+    depositor: int  # The previous hop, or 0 for this node's own bundle.
     size_bytes: int
     expiry_s: float
     due_s: float = 0.0
     attempt_count: int = 0
-    holder: int = 0  # The node that last took a copy, and what it answered.
+    holder: int = 0  # The last node that received a copy. `status` is its receipt.
     status: int = CustodyStatus.FULL
     copy_count: int = 0
 
@@ -115,7 +115,7 @@ class BundleStore:
             self.save_state(entry)
 
     def get_time_s(self, now_s: float) -> float:
-        """Return the uptime of all boots together."""
+        """Return the cumulative uptime of all boots."""
         return now_s + self._offset_s
 
     def convert_time_s(self, store_time_s: float) -> float:
@@ -177,7 +177,7 @@ class BundleStore:
         self._write_bytes(offset, _add_checksum(_STATE.pack(*state)), is_synced)
 
     def remove_entry(self, entry: Entry, is_synced: bool = False) -> None:
-        """A bundle that returns after a power loss is only a duplicate."""
+        """Remove `entry` without a sync. After a power loss, the bundle can only reappear as a duplicate."""
         if self._cache is not None:
             self._cache.pop(entry.slot, None)
         self._write_bytes(_INDEX_OFFSET + entry.slot * _ENTRY_BYTES, bytes(_ENTRY_BYTES), is_synced)

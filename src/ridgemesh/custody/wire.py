@@ -12,8 +12,9 @@ from ridgemesh.custody.bundle import BUNDLE_KEY_BYTES
 TOKEN_BYTES = 3
 REGISTRATION_KEY = bytes(BUNDLE_KEY_BYTES)  # In the receipt of a registration.
 SEQUENCE_COUNT = 16
-REACH_COUNT_MAX = 32  # In one packet, and for one holder.
-NO_ROUTE = 3  # As a hop count. In a `Reach`, the holder has met the member, which is out of range now.
+REACH_COUNT_MAX = 32  # Per packet, and per holder.
+# A hop count. In a `Reach`, it means that the holder has met the member, which is now out of range.
+NO_ROUTE = 3
 
 _RECEIPT = struct.Struct(f">B{BUNDLE_KEY_BYTES}s")
 _REACH_CODE = b"\xff"  # Any other first byte is the status of a receipt.
@@ -24,7 +25,7 @@ _PEER_HEADER = struct.Struct(f">BBH{TOKEN_BYTES}s{TOKEN_BYTES}s")
 
 
 class CustodyStatus(IntEnum):
-    """No status means that a message is delivered."""
+    """The status in a receipt. None of them implies delivery."""
 
     FULL = 0  # Refused.
     FORWARDED = 1  # The holder has a next hop, or is the destination of a proof.
@@ -71,7 +72,7 @@ def parse_custody_payload(data: bytes) -> Receipt | list[Reach]:
 
 class PeerType(IntEnum):
     PROBE = 0
-    OFFER = 1  # If its sender is in a cell, its body is the frequency of that.
+    OFFER = 1  # If the sender is in a cell, the body is that cell's frequency.
     REGISTER = 2  # Its body lists the members that the sender reaches.
     BUNDLE = 3
     RECEIPT = 4
@@ -80,23 +81,23 @@ class PeerType(IntEnum):
 class PeerFlag:
     NEEDS_CARRIERS = 1  # In a probe.
     IS_CONGESTED = 1  # In any other type: the sender's answers wait long for the channel.
-    IS_URGENT = 2  # In a probe: the prober needs more than the first two offers.
+    IS_URGENT = 2  # In a probe: do not suppress offers after the first two.
     IS_INTERMITTENT = 2  # In any other type: the sender listens only for a few seconds from now.
     IS_INBOUND = 4  # With a bundle: it travels away from the network, toward its destination.
 
 
 class PeerPacket(NamedTuple):
-    """Handhelds without a relay share no mesh time, so `echo` is what shows that a packet is no recording."""
+    """Handhelds without a relay share no mesh time, so `echo` provides the replay protection."""
 
     peer_type: PeerType
-    target: int  # 0 for all. Such an offer is an invitation to send now.
+    target: int  # 0 for a broadcast. A broadcast offer announces a receive window.
     flags: int = 0
     body: bytes = b""
     hop_count: int = NO_ROUTE  # The handhelds between the sender and a relay.
-    channel: int = 0  # Where the sender listens. Only the radio interprets it.
+    channel: int = 0  # The sender's listening channel. Only the radio interprets it.
     sequence: int = 0  # Lets a repetition pass the radio's duplicate filter.
-    token: bytes = bytes(TOKEN_BYTES)  # The sender's.
-    echo: bytes = bytes(TOKEN_BYTES)  # The target's.
+    token: bytes = bytes(TOKEN_BYTES)  # The sender's current token.
+    echo: bytes = bytes(TOKEN_BYTES)  # The last token received from the target.
 
     def create_packet(self, sender: int, is_emergency: bool) -> Packet:
         first, second = (

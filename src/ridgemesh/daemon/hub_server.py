@@ -27,7 +27,7 @@ PEER_WRITE_BUFFER_BYTES_MAX = 4_194_304  # The paths of 16,000 announces. Losing
 ANNOUNCE_QUEUE_BYTES_MAX = 262_144
 
 _ANNOUNCE_CHUNK_BYTES = 16_384  # Also the limit on unsent bytes in the kernel.
-# An overload then reaches the senders, which drop by priority. Autotuning has queued 15 s of a region.
+# A small buffer propagates overload to the senders, which drop by priority. With autotuning, it queues 15 s.
 _CLIENT_RECEIVE_BUFFER_BYTES = 32_768
 _PEER_POLL_INTERVAL_S = 0.2
 _PEER_ERRORS = {
@@ -142,10 +142,10 @@ class _ClientConnection(BoundedConnection):
         self._id = connection_id
         self._add_outgoing = add_outgoing
         self._announces = bytearray()  # Whole frames.
-        self._frames = bytearray()  # Of the present turn of the event loop.
+        self._frames = bytearray()  # Queued in this iteration of the event loop.
 
     def queue_frame(self, frame: bytes) -> None:
-        """A write costs more than routing a packet, so a busy hub makes one for all frames of a turn."""
+        """Batch the frames of one event loop iteration, because a write costs more than routing a packet."""
         if not self._frames:
             asyncio.get_running_loop().call_soon(self.write_frames)
         self._frames += frame

@@ -18,11 +18,11 @@ class MemberRecord(PeerRecord):
     state: str | None  # None for a coordinator.
     has_sos: bool
     assignment_status: str | None
-    concurrent_teams: list[str]  # Those in which another coordinator put it, unaware of its present one.
+    concurrent_teams: list[str]  # Other coordinators' concurrent assignments of this member.
 
 
 class ConcurrentAssignment(TypedDict):
-    """It is not in force, but the author of the one in force had not seen it."""
+    """An assignment that was overridden by a concurrent one."""
 
     assignment: str
     sent_by: str | None
@@ -57,7 +57,7 @@ class DeliveryRecord(PeerRecord):
     message_id: str
     status: str
     pending_reason: str | None
-    held_by: str | None  # The call sign of the node that has taken a copy of a pending message.
+    held_by: str | None  # The call sign of the node that has custody of a pending message.
     proven_at_s: float | None
     proven_by: str | None  # The call sign of the member that signed.
 

@@ -12,7 +12,7 @@ from ridgemesh.messaging.model import Location
 _STORAGE_RETRY_S = 10.0
 _IDLE_LEVEL = 1.0
 _IDLE_CELL_LEVEL = 4.0  # A few collisions in a cell's slots raise its level, and delay nothing else.
-# At this interval, 600 handhelds on one frequency leave room for 1,500 texts an hour.
+# At this interval, 600 handhelds on one frequency leave capacity for 1,500 texts an hour.
 _BUSY_INTERVAL_S = 600.0
 _BUSY_FACTOR_MAX = 10 / 3
 _QUIET_SHARE, _BUSY_SHARE = 0.10, 0.14
@@ -62,7 +62,8 @@ class PositionReporter:
         if self._recipient is None:
             return
         request = {"to": self._recipient, "location": asdict(location), "fix_time_s": fix_time_s, **flags}
-        with suppress(InputError, StorageError):  # The next report fails alike, and states the error.
+        # The next report fails in the same way, and records the error.
+        with suppress(InputError, StorageError):
             self._log_fix(request)
         if now_s < self._report_due_s:
             return

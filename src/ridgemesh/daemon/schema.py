@@ -79,10 +79,10 @@ class OutboxRecord(MailboxRecord):
     expires_at_s: float
     status: str
     pending_reason: str | None
-    held_by: str | None  # The call sign of the node that has taken a copy of a pending message.
+    held_by: str | None  # The call sign of the node that has custody of a pending message.
     proof: ProofRecord | None
     is_resent: bool
-    is_concurrent: bool  # Another coordinator has written to the recipient too, and neither knew of that.
+    is_concurrent: bool  # Another coordinator has concurrently written to the same recipient.
     is_shared: bool  # Every coordinator sees it.
     sent_by: str | None  # The author's call sign, if this node has the message only from the incident log.
 

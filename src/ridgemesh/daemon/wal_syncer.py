@@ -10,7 +10,7 @@ from ridgemesh.daemon.driver import NodeDriver
 
 
 class WalSyncer:
-    """The file stays open, because a new descriptor would miss an error that SQLite's own has reported."""
+    """Keeps the file open, because a new descriptor would miss an error that SQLite has already consumed."""
 
     def __init__(self, database_path: Path, driver: NodeDriver) -> None:
         self._driver = driver

@@ -32,7 +32,7 @@ class RadioPort(Protocol):
 
     @property
     def is_starved(self) -> bool:
-        """Whether the last frame left a reply in the queue that has waited two minutes for its first one."""
+        """Whether, after the last frame, a queued reply had waited two minutes for its first transmission."""
 
     @property
     def queued_bytes(self) -> int: ...

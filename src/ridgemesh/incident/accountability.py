@@ -19,7 +19,7 @@ from ridgemesh.incident.team_status import (
 from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.store.groups import list_declining_members
 
-_DEPARTURE_S_MAX = 2 * 3600  # A radio may stay on for this long after its person has left.
+_DEPARTURE_S_MAX = 2 * 3600  # A handheld may transmit for this long after its person signs out.
 
 
 class MemberStatus(NamedTuple):
@@ -42,7 +42,7 @@ class Accountability:
         self.people = read_people(context.store) if context.incident_log else {}
         self._declined_times_s = list_declining_members(context.store, self._utc_s - INACTIVE_AFTER_S)
         if any(person.status is not PersonStatus.SIGNED_OUT for person in self.people.values()):
-            self._callout_times_s = {}  # A radio with which nobody has signed in was never issued.
+            self._callout_times_s = {}  # A handheld without a signed-in person is not in use.
         self.members = [
             MemberStatus(
                 member,
@@ -69,7 +69,7 @@ class Accountability:
         return teams
 
     def list_overdue_people(self) -> list[tuple[bytes, str, float]]:
-        """Return the address, the name and the start of the silence of each who is out and silent."""
+        """Return the address, name and last contact time of each person in the field who is overdue."""
         silences = ((a, p.name, self._get_silence_start_s(a)) for a, p in self.people.items() if p.is_out)
         return sorted(item for item in silences if self._utc_s - item[2] > self._overdue_after_s)
 
@@ -80,7 +80,7 @@ class Accountability:
         return TeamState.OVERDUE if has_sos and state is not TeamState.ACTIVE else state
 
     def _compute_status(self, members: list[Member]) -> TeamStatus:
-        """The people who are out decide a team's state. Without any, those not accounted for do."""
+        """Derive the state from the members in the field, or else from those not accounted for."""
         (team,) = self._list_statuses(members)
         times_s = [self._get_silence_start_s(m.address) for m in members if self._is_out(m.address)]
         if times_s:
@@ -100,9 +100,9 @@ class Accountability:
         return address in self.people and self.people[address].is_out
 
     def _is_accounted_for(self, address: bytes) -> bool:
-        """Return whether a silence is expected: the person is at base, has left, or has declined a call-out.
+        """Return whether a silence is expected: the person is at base, signed out, or declined a call-out.
 
-        A radio that is still heard well after its person has left or declined may have another user.
+        A handheld that transmits `_DEPARTURE_S_MAX` after the sign-out or refusal may have another user.
         """
         person, contact = self.people.get(address), self._contacts.get(address)
         if person and person.status is PersonStatus.SIGNED_IN:
@@ -115,7 +115,7 @@ class Accountability:
         return contact.heard_at_s < left_at_s + _DEPARTURE_S_MAX
 
     def _get_silence_start_s(self, address: bytes) -> float:
-        """A coordinator's change of a status counts as a contact. A handheld's report is one anyway."""
+        """Return the time of the last contact, or of a coordinator's later change of the status."""
         person, contact = self.people[address], self._contacts.get(address)
         changed_at_s = (
             0 if person.is_self_reported or person.changed_at_s > self._utc_s + 60 else person.changed_at_s

@@ -30,7 +30,7 @@ class Assignment(NamedTuple):
         return self.team.get_text(TeamField.ASSIGNMENT)
 
     def list_values(self) -> list[Value | None]:
-        """Return the value in force of each field that the member needs."""
+        """Return the winning value of each field that the member needs."""
         fields = (
             [(self.team, f) for f in TeamField] if self.name else [(self.member, MemberField.IS_DISPLACED)]
         )
@@ -79,7 +79,7 @@ def read_team_names(context: MessagingContext) -> dict[bytes, str]:
     for address, record in read_records(context.store, RecordKind.MEMBER).items():
         name = record.get_text(MemberField.TEAM)
         if not name and record.merge(held.get((address, OWN_KEY), record)).get_text(MemberField.TEAM):
-            # Its release has lost to a value that this log lacks, so it is listed where it last was.
+            # The release was superseded by a value that this log lacks, so use the last notified team.
             notices = map(get_notice, reversed(list_member_team_notices(context.store, address)))
             name = next((notice.team for notice in notices if notice.team), "")
         if name and context.find_member(address):

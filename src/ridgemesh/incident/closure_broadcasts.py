@@ -119,7 +119,7 @@ class ClosureBroadcaster:
             is_needed = answer.proven_at_s is None or get_notice_answer(notice).round_number > 0
             is_current = bool(alert.end) and is_needed and age_s >= _PROOF_TIMEOUT_S
         elif not (state.was_closed and get_notice_answer(notice).round_number):
-            return None  # No handheld has a closure that it reverses.
+            return None  # No handheld has a closure that `answer` would reverse.
         elif state.is_end_confirmed and state.answer.kind is not NoticeKind.SOS_CLOSE:
             withdrawal = SosService(self._messenger).create_update(alert, NoticeKind.SOS_CLOSE, True)
             order_key = (answer.order_key or 0) + 1
@@ -138,7 +138,7 @@ class ClosureBroadcaster:
 
 
 def _rank_update(sender: bytes, message: OutboxMessage) -> tuple[int, ...]:
-    """The highest is the copy for the SOS's `sender`, or for `command`, of the update in force."""
+    """Return a sort key that is highest for the current update's copy to `sender` or to `command`."""
     notice = get_notice(message)
     return (
         notice.kind is NoticeKind.SOS_CANCEL,

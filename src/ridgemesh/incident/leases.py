@@ -15,8 +15,8 @@ CLOCK_TOLERANCE_S = 2.0  # A claim has whole seconds, and takes time to arrive.
 
 _LEASE_COUNT_MAX = 1024
 _OUTBOX_LEASE_ID_BYTES = 2
-# Only the online peers with the lowest addresses, which would win the lease, get every claim. Any other gets
-# a claim of an author's messages that lasts this many times as long, so the traffic is nearly linear.
+# Only the `_SUCCESSOR_COUNT` online peers with the lowest addresses get every claim. Other peers get an
+# outbox claim that lasts `_LONG_CLAIM_FACTOR` times as long, so the traffic is nearly linear.
 _SUCCESSOR_COUNT, _LONG_CLAIM_FACTOR = 4, 10
 _LONG_CLAIM_GAP_S, _LONG_CLAIM_BURST_S = 0.2, 60.0  # For all leases of a node together.
 
@@ -78,7 +78,7 @@ class Leases:
         self._own_short_address = own_short_address
         self._list_peers, self._send_message = list_peers, send_message
         self._long_claim_allowed_s = -math.inf
-        self._vacant_since_s: dict[bytes, float] = {}  # By lease: its last claim, or else the first call.
+        self._vacant_since_s: dict[bytes, float] = {}  # By lease id: the last claim or first query.
         self._long_claim_times_s: dict[bytes, dict[int, float]] = {}  # By lease and recipient.
         self._own_claim_times_s: dict[bytes, float] = {}
         self._lease_starts_s: dict[bytes, float] = {}
@@ -128,7 +128,7 @@ class Leases:
         return now_s >= self._lease_starts_s[lease_id]
 
     def _is_own_turn(self, lease_id: bytes, now_s: float) -> bool:
-        """A busy hub loses claims. If all peers then claimed every lease, it would never recover."""
+        """Stagger takeovers by address, so that claims lost at a congested hub do not multiply its load."""
         peers = self._list_peers(now_s)
         index = sum(p < self._own_short_address and get_outbox_lease_id(p) != lease_id for p in peers)
         delay_s = _OUTBOX_TIMING.duration_s * (1 + index // _SUCCESSOR_COUNT)
@@ -172,7 +172,7 @@ class Leases:
         lease_id = claim.lease_id
         if len(lease_id) == _OUTBOX_LEASE_ID_BYTES:
             self._vacant_since_s[lease_id] = now_s
-        self._long_claim_times_s.get(lease_id, {}).pop(peer, None)  # It has lost this node's claim.
+        self._long_claim_times_s.get(lease_id, {}).pop(peer, None)  # `peer` has missed this node's claim.
         has_priority = peer < self._own_short_address or lease_id == get_outbox_lease_id(peer)
         if lease_id != get_outbox_lease_id(self._own_short_address) and (
             has_priority or not self._is_claimant(lease_id, now_s)
@@ -183,7 +183,7 @@ class Leases:
             self._own_claim_times_s.pop(lease_id, None)
 
     def list_claims(self, peer: int, now_s: float) -> list[LeaseClaim | LeaseClock]:
-        """Return what `peer` must know when it has just connected. Only successors repeat others' clocks."""
+        """Return the messages for the newly connected `peer`. Only successors repeat other nodes' clocks."""
         index = sum(peer != other < self._own_short_address for other in self._list_peers(now_s))
         for sent_times_s in self._long_claim_times_s.values():
             sent_times_s.pop(peer, None)

@@ -88,13 +88,13 @@ class IncidentLog:
         self.change_count = 0  # Rises with each new entry, even if its transaction then fails.
         self.message_change_count = 0  # Likewise, except with contacts, which change no message.
         self.submitted_bytes = 0  # Likewise, with the size of each entry that `append_submission` adds.
-        self.unreplicated_keys: list[bytes] = []  # The replica takes them, and awaits their second disk.
+        self.unreplicated_keys: list[bytes] = []  # The replica drains these keys and awaits a second copy.
         # The messages that have a logged proof for whose key this node needs a newer roster.
         self.unverifiable_ids: set[bytes] = set()
-        # The rows that no stream takes before their deadline, because an owner's version may replace them.
+        # Rows that get no sequence number before their deadline, because an owner's version may replace them.
         self.provisional_rows: dict[bytes, tuple[int, float]] = {}  # The row id and the deadline, by key.
-        self._outcomes: list[OutcomeEntry] = []  # To be applied at the end of the present merge.
-        self._merged_orders: list[OutboxMessage] = []  # The texts that it has added to the outbox.
+        self._outcomes: list[OutcomeEntry] = []  # Applied at the end of the current merge.
+        self._merged_orders: list[OutboxMessage] = []  # The texts that this merge has added to the outbox.
         self._store = store
         self._roster = roster
         self._own_address = own_address
@@ -127,10 +127,10 @@ class IncidentLog:
             self.submitted_bytes += len(entry.encode())
 
     def append_outcome(self, message: OutboxMessage) -> None:
-        """Its proof omits the signed bytes, and a key that every reader's roster has."""
+        """Log the outcome without the proof's signed bytes, or a public key from the founding roster."""
         is_failed, proof, roster = message.status is MessageStatus.FAILED, message.proof, self._roster
         if proof and roster and (signer := roster.find_record(proof.signer or b"")):
-            is_certified = signer.short_address > len(roster)  # Its short address may get another holder.
+            is_certified = signer.short_address > len(roster)  # Its short address may be reissued.
             proof = proof._replace(signed_bytes=b"", public_key=proof.public_key * is_certified)
         self.append_entry(OutcomeEntry(message.message_id, is_failed, message.proven_at_s or 0, proof))
 
@@ -195,7 +195,7 @@ class IncidentLog:
                         continue
                     with suppress(MalformedPacketError):
                         self._compare_versions(entry, key)
-                    if not _has_alert_end(entry):  # Each source of an end counts.
+                    if not _has_alert_end(entry):  # Record every source of an SOS end.
                         continue
                 try:
                     needs_savepoint = not isinstance(entry, ContactEntry | OutcomeEntry)
@@ -308,14 +308,14 @@ class IncidentLog:
                 merge_record(self._store, create_incident_record(Incident(*entry, archived_at_s=None)))
             case RecordsEntry():
                 for record in parse_records(entry.data):
-                    if record.kind != RecordKind.ALERT:  # It changes only with a notice, which a person sees.
+                    if record.kind != RecordKind.ALERT:  # ALERT records change only through a notice.
                         merge_record(self._store, record)
             case OpaqueEntry():
                 raise MalformedPacketError(f"log entry of {len(entry.body)} bytes has an unknown layout")
         return []
 
     def _accept_alert_end(self, entry: MessageEntry, record: MessageRecord, source: bytes) -> bool:
-        """Record that an unsigned end rests on `source`, which `list_void_ends` judges again later."""
+        """Record `source` of an unsigned end for `list_void_ends`, and return whether the end applies."""
         if self._roster is None or is_end_signed(self._roster, record.content, entry.author):
             return True
         for message_id, _ in entry.copies:
@@ -325,7 +325,7 @@ class IncidentLog:
         return not is_rejected
 
     def _compare_versions(self, entry: MessageEntry, key: bytes) -> None:
-        """Every coordinator gets each version of `entry`, and shows the time nearest to that of writing."""
+        """Resolve two versions of `entry` to the reception time that is nearest to the time of writing."""
         own_entry, message_id = self.find_message_entry(key), entry.copies[0][0]
         is_reception = entry.copies[0][1] == COMMAND_RECIPIENT
         if own_entry is None or own_entry.saved_at_s == entry.saved_at_s or not is_reception:
@@ -339,7 +339,7 @@ class IncidentLog:
                 del self.provisional_rows[key]
                 return
         self._apply_reception(ReceptionEntry(message_id, entry.saved_at_s))
-        # An author that is being refilled can get a recipient's version before its own.
+        # An author that is resynchronizing can receive a recipient's version before its own.
         if entry.expiry_s and (sent := self._store.get_outbox_message(message_id)) and sent.author:
             self._store.update_outbox_message(
                 sent.row_id,
@@ -453,7 +453,7 @@ class IncidentLog:
         for entry in entries:
             if not ((row := rows[entry.message_id]) and row.is_shared):
                 continue
-            if row.status is not MessageStatus.DELIVERED:  # In any order, a delivery prevails.
+            if row.status is not MessageStatus.DELIVERED:  # A delivery supersedes a failure in any order.
                 if proofs.get(entry) in valid_proofs:
                     proven_row = self._save_proof(row, entry, proofs[entry], utc_s, clock_offset_s)
                     messages += [proven_row] * (proven_row.status is not row.status)

@@ -33,7 +33,7 @@ from ridgemesh.messaging.store.notices import list_received_copies, list_sent_co
 MARKER_LIFETIME_S = 72 * 3600  # On maps and in live feeds.
 REMOVAL_EXPIRY_S = DEFAULT_EXPIRY_S
 
-_NOTE_LENGTH_MAX = 30  # Of the note in a removal, which names its marker.
+_NOTE_LENGTH_MAX = 30  # Limits the marker's note that a removal quotes.
 
 
 class StoredMarker(NamedTuple):

@@ -111,7 +111,7 @@ class IncidentMessenger(Messenger):
             self._closures.handle_submission(notice, now_s)
         self._monitor.handle_submission(notice)
         if notice.kind in (NoticeKind.SOS_ACK, NoticeKind.SOS_CLOSE):
-            # The resend is saved, and a person can still answer the present round.
+            # The resend is saved, and the user can still answer the current round.
             with suppress(StorageError, InputError, NotFoundError):
                 SosService(self).renew_resent_answer(notice, now_s)
 

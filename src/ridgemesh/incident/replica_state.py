@@ -1,4 +1,4 @@
-"""What the status says about a coordinator's copy of the incident log."""
+"""The reported state of a coordinator's replica of the incident log."""
 
 from contextlib import AbstractContextManager
 from enum import StrEnum
@@ -14,7 +14,7 @@ class ReplicaState(StrEnum):
 
 
 class ErrorRecorder(AbstractContextManager[Any]):
-    """Abandons a step that fails. A timeout or the next heartbeat repeats it."""
+    """Suppresses and records a parse or storage error. A timeout or the next heartbeat retries the step."""
 
     last_error: str | None = None
 

@@ -1,7 +1,7 @@
-"""A handheld offers `command` again each proven message that may be on a single disk.
+"""A handheld resends to `command` each proven message that may be on a single disk.
 
-That is a message whose proof says so, and a recent SOS or cancellation whose signer has been revoked. A
-proof that states a second copy replaces the stored one, and the outbox row is therefore the only state.
+That is a message with a single-copy proof, or a recent SOS or cancellation whose signer has been revoked. A
+proof of a second copy replaces the stored proof, so the outbox row is the only state.
 """
 
 import math
@@ -33,10 +33,10 @@ from ridgemesh.messaging.delivery.records import (
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, InboxMessage, Marker, OutboxMessage
 from ridgemesh.messaging.store.retention import find_retained_message, list_alert_signers
 
-_INTERVAL_S = 15.0  # The least between two attempts.
+_INTERVAL_S = 15.0  # The minimum interval between two attempts.
 _INTERVAL_PER_HANDHELD_S, _QUIET_INTERVAL_PER_HANDHELD_S = 8.0, 2.0
 _QUIET_BUSY_SHARE = 0.08
-_BACKOFF_INTERVAL_S_MAX = 480.0  # A large roster's interval is longer from the start.
+_BACKOFF_INTERVAL_S_MAX = 480.0  # With a large roster, the initial interval already exceeds this.
 _CONGESTION_LEVEL_MAX = 0.5
 
 
@@ -53,18 +53,18 @@ def has_single_copy(message: InboxMessage | OutboxMessage) -> bool:
 
 
 class RetainedSender:
-    """Offers one message at a time, newest first, and starts again after the oldest."""
+    """Resends one message at a time, newest first, and wraps around after the oldest."""
 
     def __init__(self, context: MessagingContext, members: MemberSender, now_s: float) -> None:
         self.timer_s = math.inf
         self._context, self._members = context, members
         self._offer: _Offer | None = None
-        self._row_id = math.inf  # Of the last message that was offered.
+        self._row_id = math.inf  # The row of the last message resent.
         self._attempt_count = 0  # Since the last progress.
         self.schedule_check(now_s)
 
     def schedule_check(self, now_s: float) -> None:
-        """Call it with each roster and each single-copy proof. A coordinator's messages are in its log."""
+        """Call it after each roster change and single-copy proof. It has no effect at a coordinator."""
         if self._context.roster and self._context.incident_log is None and self.timer_s == math.inf:
             self._attempt_count, self.timer_s = 0, now_s
 
@@ -93,7 +93,7 @@ class RetainedSender:
             self._attempt_count, self.timer_s = 0, now_s
 
     def receive_proof(self, packet: Packet, now_s: float) -> None:
-        """Only an Ed25519 proof counts, and a retry gets one."""
+        """Accept only an Ed25519 proof, which every attempt requests."""
         context, offer = self._context, self._offer
         if offer is None:
             return
@@ -152,7 +152,7 @@ class RetainedSender:
         self.timer_s = now_s + max(self._draw_delay_s(), context.network.get_retry_timeout_s(COMMAND_ADDRESS))
 
     def _draw_delay_s(self) -> float:
-        """Return the delay before the next attempt. Every handheld of the roster may be sending too."""
+        """Return the delay before the next attempt. It scales with the handheld count, as all may resend."""
         context = self._context
         count = len(context.roster.list_short_addresses(Role.HANDHELD)) if context.roster else 0
         is_quiet = context.network.busy_share < _QUIET_BUSY_SHARE

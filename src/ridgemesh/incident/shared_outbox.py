@@ -30,7 +30,7 @@ from ridgemesh.messaging.network import POLL_INTERVAL_S
 from ridgemesh.messaging.store.sos import record_answer_failures
 
 _REPLAY_INTERVAL_S = 0.2  # Between two batches, so that the node stays responsive.
-# A check reads every pending message, so the checks after changes are spaced out if there are many authors.
+# A check reads every pending message, so the interval between checks grows with the author count.
 _CHECK_INTERVAL_PER_AUTHOR_S, _CHECK_INTERVAL_S_MAX = 0.05, 0.5
 _ROSTER_TIMEOUT_S = 600.0  # A proof that no roster has verified in this time is disregarded.
 

@@ -1,4 +1,4 @@
-"""SOS alerts. `sos_state.py` has their state, and the saved notices say who changed it and when."""
+"""SOS alerts. `sos_state.py` derives their state, and saved notices give each change's author and time."""
 
 from collections.abc import Mapping, Sequence
 from functools import partial
@@ -140,7 +140,7 @@ class SosService:
         if self._context.incident_log is None or isinstance(alert.message, OutboxMessage):
             raise InputError(f"only a coordinator that received SOS {notice_id.hex()} can close it")
         if alert.status.answer.kind is not NoticeKind.SOS_CLOSE:
-            # A log that got the SOS late may lack earlier rounds, of which each has lasted for an expiry.
+            # A log that received the SOS late may lack earlier rounds, each of which lasted `SOS_EXPIRY_S`.
             round_count = int((alert.message.received_at_s - alert.message.written_at_s) // SOS_EXPIRY_S)
             if round_count > alert.status.answer.round_number:
                 alert = alert._replace(status=alert.status._replace(own_answer=AlertAnswer(round_count)))
@@ -167,7 +167,7 @@ class SosService:
         return self.get_alert(notice_id)
 
     def reopen_lapsed_alert(self, notice_id: bytes) -> AlertState:
-        """Start the next round if each copy of the answer for the sender failed, and it was heard later."""
+        """Start the next round if every copy of the answer failed and the sender transmitted afterward."""
         sender, state = self.read_state(notice_id)
         answer = state.own_answer
         sent = [
@@ -187,7 +187,7 @@ class SosService:
         merge_record(self._store, convert_alert_notice(notice), holder)
 
     def renew_resent_answer(self, notice: Notice, now_s: float) -> None:
-        """A person has sent `notice`. If it is a resend from an earlier round, answer this round too."""
+        """If the submitted `notice` is a resend from an earlier round, also answer the current round."""
         _, state = self.read_state(notice.notice_id)
         if get_notice_answer(notice).round_number < state.own_answer.round_number:
             answer_alert = self.close_alert if notice.kind is NoticeKind.SOS_CLOSE else self.acknowledge_alert
@@ -315,7 +315,7 @@ class SosService:
     def send_answer(
         self, alert: SosAlert, kind: NoticeKind, now_s: float, has_text: bool = False
     ) -> OutboxMessage | None:
-        """Tell the sender. The incident log tells the other coordinators, unless the SOS named recipients."""
+        """Notify the sender, and any named coordinators. The other coordinators read the incident log."""
         recipients = dict.fromkeys([alert.sender, *self._list_coordinators(alert)])
         return self._send_notice(alert, self.create_update(alert, kind, has_text), list(recipients), now_s)
 
@@ -355,9 +355,10 @@ class SosService:
         return [member.address for member in self._context.list_other_coordinators() if is_private]
 
     def _list_handhelds(self, alert: SosAlert, kind: NoticeKind) -> list[bytes]:
-        """An end goes to the sender's team, because a radio that is off or destroyed forwards nothing.
+        """Return the handhelds that get an update of `kind`.
 
-        An answer that reopens the SOS goes to those that were sent a closure.
+        An end goes to the sender's team, because an offline sender forwards nothing. A reopening goes to the
+        recipients of a closure.
         """
         context, message = self._context, alert.message
         if context.incident_log is None or not isinstance(message, InboxMessage) or not message.is_to_command:

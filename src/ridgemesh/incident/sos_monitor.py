@@ -1,6 +1,6 @@
-"""The changes to an SOS that no person requests: its reopening, and the repair of copies that lack its end.
+"""Automatic changes to an SOS: its reopening, and the repair of replicas that lack its end.
 
-Clocks and contacts only trigger a write to the record. They never enter the state that a node shows.
+Clocks and contacts only trigger a write to the record. They are no input of the displayed state.
 """
 
 import math
@@ -30,10 +30,10 @@ from ridgemesh.messaging.versioned.alert_notices import (
 )
 from ridgemesh.messaging.versioned.kinds import RecordKind
 
-_POLL_INTERVAL_S = 3.0  # It also renews the leases.
+_POLL_INTERVAL_S = 3.0  # Each poll also renews the leases.
 _LEASE_ID_BYTES = 8
-_TRANSIT_TIME_S_MAX = 600.0  # A repetition can cross the end of its SOS for this long.
-_RELAY_DELAY_S = 90.0  # The sender's own copies of its cancellation go first.
+_TRANSIT_TIME_S_MAX = 600.0  # A repetition and the end of its SOS can be in transit together for this long.
+_RELAY_DELAY_S = 90.0  # Leaves time for the sender's own copies of its cancellation.
 
 
 class SosMonitor:
@@ -46,11 +46,11 @@ class SosMonitor:
         self._store = messenger.store
         self._service = SosService(messenger)
         self._acquire_lease = acquire_lease or (lambda lease_id, now_s: True)
-        self._repeated_ids: dict[bytes, float] = {}  # Ended alerts that were repeated, with the timeout.
-        self._void_ids: dict[bytes, set[bytes]] = {}  # The message ids of those, by notice id.
+        self._repeated_ids: dict[bytes, float] = {}  # Ended alerts that were repeated, each with a timeout.
+        self._void_ids: dict[bytes, set[bytes]] = {}  # The message ids of void ends, by notice id.
         self._checked_states: dict[bytes, object] = {}  # By notice id, as of the last check of its void ends.
-        self._is_waiting = False  # The last poll has left a task to its delay or to a lease.
-        self._idle_revision: object = None  # Of the database and the roster, if that poll has left none.
+        self._is_waiting = False  # The last poll deferred a task for a delay or a lease.
+        self._idle_revision: object = None  # The database and roster revision at the last idle poll.
         self._has_unproven_answer = bool(list_unproven_answer_ids(self._store))
         self.timer_s = now_s if self._context.incident_log or self._has_unproven_answer else math.inf
         with suppress(StorageError), take_lapsed_closures(self._store) as closures:
@@ -61,14 +61,14 @@ class SosMonitor:
         self._has_unproven_answer |= notice.kind is NoticeKind.SOS_ACK
 
     def handle_reception(self, now_s: float) -> None:
-        """A handheld polls only after a packet, since nothing else shows that a sender is still there."""
+        """Schedule a poll. A handheld polls only after a packet, which shows that a sender is online."""
         if self._has_unproven_answer:
             self.timer_s = min(self.timer_s, now_s + _POLL_INTERVAL_S)
 
     def handle_repetition(self, notice_id: bytes, now_s: float) -> None:
         """Reopen the SOS, which its sender has just repeated, if each received closure has expired.
 
-        Only their authors see them fail, but a sender that has a closure repeats nothing.
+        Only a closure's author sees its failure, but a sender that has received a closure stops repeating.
         """
         _, state = self._service.read_state(notice_id)
         closures = list_received_copies(self._store, NoticeKind.SOS_CLOSE, notice_id)
@@ -112,7 +112,7 @@ class SosMonitor:
         return is_expired and age_s > _TRANSIT_TIME_S_MAX
 
     def _reopen_alert(self, notice_id: bytes, now_s: float) -> None:
-        """Each coordinator shows the reopening at once, and one of them tells the rest."""
+        """Reopen the SOS locally. The coordinator that has the lease notifies the other nodes."""
         state = self._service.reopen_lapsed_alert(notice_id)
         is_reopened = state.answer == AlertAnswer(state.answer.round_number or 1)
         if self._context.incident_log and is_reopened and not state.is_end_confirmed:
@@ -123,7 +123,7 @@ class SosMonitor:
                     self._service.send_update(alert, NoticeKind.SOS_OPEN, now_s)
 
     def _undo_void_ends(self, notice_id: bytes, now_s: float) -> None:
-        """Merge the record anew from the other notices, and reopen the SOS unless one of them ends it."""
+        """Rebuild the record without the void notices, and reopen the SOS unless a valid notice ends it."""
         service, void_ids, state = (
             self._service,
             self._void_ids[notice_id],
@@ -145,7 +145,7 @@ class SosMonitor:
         self._reopen_alert(notice_id, now_s)
 
     def _supersede_closure(self, notice_id: bytes, round_number: int) -> None:
-        """The record keeps that there was a closure, so that the handhelds are told of the next round."""
+        """Record a closure and reopen it, so that `was_closed` makes the next round reach the handhelds."""
         closure = create_alert_notice(NoticeKind.SOS_CLOSE, notice_id, round_number=round_number)
         merge_record(self._store, convert_alert_notice(closure))
         self._service.reopen_alert(notice_id, get_notice_answer(closure), OWN_REPLICA)
@@ -158,7 +158,7 @@ class SosMonitor:
                 self._service.send_update(alert, NoticeKind.SOS_CANCEL, now_s)
 
     def _repeat_end(self, notice_id: bytes, now_s: float) -> None:
-        """A sender that repeats an SOS long after it has ended it was restored from a backup."""
+        """Resend the end to a sender that repeats its SOS long afterward, as after a restore from backup."""
         alert = self._service.get_alert(notice_id)
         kind = NoticeKind.SOS_CANCEL if alert.cancellation else NoticeKind.SOS_CLOSE
         copies = [c for c in list_sent_copies(self._store, kind, notice_id) if c.recipient == alert.sender]
@@ -172,7 +172,7 @@ class SosMonitor:
         return self._context.clock.get_steady_s() - get_steady_time_s(alert.end) if alert.end else 0
 
     def _is_responsible(self, alert: SosAlert, now_s: float) -> bool:
-        """Every coordinator has an SOS to `command`, but only its recipients have another."""
+        """Return whether this node sends the update. An SOS to `command` requires the lease."""
         if not isinstance(alert.message, InboxMessage):
             return False
         self._is_waiting |= alert.message.is_to_command

@@ -1,4 +1,4 @@
-"""The state of an SOS, which follows from its `ALERT` record at each holder, and from nothing else."""
+"""Derives the state of an SOS solely from each holder's `ALERT` record."""
 
 from functools import reduce
 from typing import NamedTuple
@@ -13,13 +13,13 @@ from ridgemesh.messaging.versioned.kinds import AlertField, RecordKind
 
 
 class AlertState(NamedTuple):
-    answer: AlertAnswer  # That of the coordinators.
-    own_answer: AlertAnswer  # That of this node, in no earlier round.
-    has_peer_acknowledgement: bool  # Only the sender gets one from another handheld.
+    answer: AlertAnswer  # The coordinators' answer.
+    own_answer: AlertAnswer  # This node's answer, whose round is at least that of `answer`.
+    has_peer_acknowledgement: bool  # Another handheld has acknowledged this node's SOS.
     was_closed: bool  # In any round.
-    is_closure_confirmed: bool  # The sender has had a closure, which no later round undoes.
+    is_closure_confirmed: bool  # The sender has received a closure, which is final.
     is_cancelled: bool
-    needs_cancellation_relay: bool  # Its sender has alerted handhelds that may not hear the cancellation.
+    needs_cancellation_relay: bool  # The sender has alerted handhelds that may miss the cancellation.
 
     @property
     def name(self) -> str:
@@ -53,7 +53,7 @@ def read_alert_state(context: MessagingContext, notice_id: bytes, sender: bytes)
     own_answer = max(get_record_answer(own), AlertAnswer(answer.round_number), key=lambda a: a.sequence)
     answer_kinds = {get_record_answer(r).kind for h, r in records.items() if not _is_coordinator(context, h)}
     is_relayed = AlertField.CANCELLATION in command.fields
-    # A coordinator has the sender's own cancellation, so a revoked peer's forged one hides no SOS from it.
+    # A coordinator requires the sender's own cancellation, so a revoked peer cannot forge one.
     accepts_relay = is_own or context.incident_log is None
     return AlertState(
         answer,

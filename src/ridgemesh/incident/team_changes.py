@@ -34,7 +34,7 @@ TEAM_EXPIRY_S = DEFAULT_EXPIRY_S
 
 
 class _Change:
-    """The writes of one request, which share a sequence, and the members that must be sent them."""
+    """The writes of one request, which share a sequence number, and the members to notify."""
 
     def __init__(self, context: MessagingContext) -> None:
         self.before = TeamSnapshot(context)
@@ -51,7 +51,7 @@ class _Change:
         self.recipients.update(member.address for member in members)
 
     def repair_team(self, name: str, members: list[Member], text: str) -> None:
-        """Write each disputed field again, and send the records to each member that lacks them."""
+        """Rewrite each conflicting field, and send the records to each member that lacks them."""
         held = {member.address: self.before.get_held_assignment(member.address, name) for member in members}
         for address, assignment in held.items():
             if self.before.get_status(address) in (MessageStatus.FAILED, OUTDATED):
@@ -69,7 +69,7 @@ class _Change:
 
 
 def _is_disputed(record: VersionedRecord, held: list[VersionedRecord], field: int, data: Data) -> bool:
-    """Return whether `record` has other data than `data` in `field`, or one of `held` has later such data."""
+    """Return whether `field` differs from `data` in `record`, or in a later value of `held`."""
     own = record.get_values(field)
     values = merge_values(value for other in (record, *held) for value in other.get_values(field))
     return not own or {value.data for value in (*own, values[0])} != {data}
@@ -103,7 +103,7 @@ class TeamService:
             previous = before.addresses[name]
             team = read_team(self._context, name)
             present_text = team.get_text(TeamField.ASSIGNMENT)
-            # An order names all its members, so it also prevails over an earlier, concurrent release.
+            # An order lists all its members, so it also supersedes an earlier, concurrent release.
             is_order = not previous or (text is not None and (text, kept) != (present_text, previous))
             if is_order:
                 change.write_team(name, TeamField.ASSIGNMENT, text or "", members)
@@ -147,7 +147,7 @@ class TeamService:
                     self._update_member_list(change, name)
 
     def report_newer_assignment(self, notice: Notice, now_s: float) -> None:
-        """At a handheld, send `command` its records, once for each received `notice` that they override."""
+        """Send a handheld's records to `command`, once for each `notice` that they supersede."""
         store = self._context.store
         own = create_team_notice(*read_assignment(self._context))
         copies = list_received_copies(store, NoticeKind.TEAM, notice.notice_id)
@@ -176,7 +176,7 @@ class TeamService:
                 self._send_notice(recipients[notice], notice, now_s)
 
     def _update_displaced_members(self, change: _Change, name: str) -> None:
-        """A handheld knows no other team, so it must be told that one has replaced its roster team."""
+        """Set `IS_DISPLACED` for each handheld whose roster team is replaced by a team of the day."""
         names = read_team_names(self._context)
         present_names = set(names.values())
         changed_names = {name, *change.before.names.values()} - (present_names - {name})

@@ -1,4 +1,4 @@
-"""A coordinator's teams, beside what each member has proven or reported of them."""
+"""A coordinator's teams, compared with the records that each member has proven or reported."""
 
 from collections import defaultdict
 
@@ -15,7 +15,7 @@ from ridgemesh.messaging.versioned.notices import list_records
 OUTDATED = "outdated"
 
 _KINDS = RecordKind.MEMBER, RecordKind.TEAM
-_REPORTED_LEAD_S_MAX = 366 * 86_400  # So that a handheld cannot use up the sequences.
+_REPORTED_LEAD_S_MAX = 366 * 86_400  # Prevents a handheld from exhausting the sequence numbers.
 
 
 class TeamSnapshot:
@@ -38,7 +38,7 @@ class TeamSnapshot:
             self._unproven[message.recipient, message.status] += list_records(message.content)
 
     def get_next_sequence(self) -> int:
-        """Return the Unix time, unless a known value has that or a later one, as after a clock error."""
+        """Return the Unix time, or one more than the highest known sequence number if that is greater."""
         utc_s = int(self._context.get_utc_s())
         held = (record.get_sequence() for records in self._held.values() for record in records.values())
         sequences = [sequence for sequence in held if sequence < utc_s + _REPORTED_LEAD_S_MAX]
@@ -52,7 +52,7 @@ class TeamSnapshot:
         )
 
     def get_status(self, address: bytes) -> str:
-        """Return the state of the notices that give the member its present records, or `OUTDATED`."""
+        """Return the delivery status of the member's current records, or `OUTDATED`."""
         member = self.members[address]
         name = member.get_text(MemberField.TEAM)
         expected = Assignment(member, self._teams.get(name.encode(), VersionedRecord(RecordKind.TEAM, b"")))
@@ -64,7 +64,7 @@ class TeamSnapshot:
         return next(status for status, other in states.items() if other.list_values() == state.list_values())
 
     def list_failed_releases(self, name: str) -> list[bytes]:
-        """Return the members that were never told that they are no longer in the team `name`."""
+        """Return the members whose notice of removal from the team `name` has failed."""
 
         def may_be_in_team(member: Member) -> bool:
             failed = self._unproven[member.address, MessageStatus.FAILED]

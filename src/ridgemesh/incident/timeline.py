@@ -22,7 +22,7 @@ from ridgemesh.messaging.store.timeline import (
 )
 
 _ANSWER_TEXTS = {None: "Not available", 0: "Present"}
-_COORDINATE_TOLERANCE_DEGREES = 3e-5  # A grid reference is exact to a meter.
+_COORDINATE_TOLERANCE_DEGREES = 3e-5  # A grid reference has a resolution of 1 m.
 
 
 class TimelineEvent(NamedTuple):

@@ -1,4 +1,4 @@
-"""Every member's recent track in memory, so that a map fetches and a coverage reads only what has changed."""
+"""An in-memory index of recent tracks, from which maps and coverage read only the changed chunks."""
 
 from array import array
 from bisect import bisect_right
@@ -22,7 +22,7 @@ _ROW_COUNT_PER_STEP = 200
 
 
 def _encode_lines(values: "array[int]") -> bytes:
-    """A line is a part between two gaps that has more than one fix, as differences of each axis."""
+    """Return each gap-free run of two or more fixes as JSON, with each axis delta-coded."""
     times_s, start, lines = values[::3], 0, []
     for index in range(1, len(times_s) + 1):
         if index == len(times_s) or times_s[index] - times_s[index - 1] > GAP_S:
@@ -42,7 +42,7 @@ class TrackIndex:
         self._own_address = own_address
         self._chunks: dict[tuple[bytes, int], TrackChunk] = {}  # In order of version.
         self._clocks: defaultdict[bytes, TrackClock] = defaultdict(TrackClock)
-        # Of each sender's last decoded report: its size, and the times of its fixes by the sender's clock.
+        # By sender: the size of the last decoded report, and its fix times by the sender's clock.
         self._decoded: dict[bytes, tuple[int, list[float]]] = {}
         self._newest_row_id = self._unread_row_id = tracks.get_last_inbox_row_id(store)
         self._own_since_s = self._pruned_at_s = 0.0
@@ -52,7 +52,7 @@ class TrackIndex:
         return self._newest_row_id
 
     def restore_chunks(self, row_id: int, chunks: list[TrackChunk]) -> None:
-        """Start from `chunks`, which are in order of version and have the inbox up to `row_id`."""
+        """Restore `chunks`, which are sorted by version and cover the inbox up to `row_id`."""
         self._chunks = {(chunk.address, chunk.start_s): chunk for chunk in chunks}
         self.version, self._newest_row_id, self._unread_row_id = len(chunks), row_id, 0
 
@@ -89,9 +89,7 @@ class TrackIndex:
 
     def _add_reports(self, summaries: list[ReportSummary]) -> None:
         fixes_by_sender: defaultdict[bytes, list[TrackFix]] = defaultdict(list)
-        decoded: dict[
-            bytes, tuple[int, list[float]]
-        ] = {}  # It counts only once the fixes are in their chunks.
+        decoded: dict[bytes, tuple[int, list[float]]] = {}
         for row_id, sender, time_s, size_bytes in summaries:
             if not _is_repeated(
                 time_s, size_bytes, *decoded.get(sender) or self._decoded.get(sender, (0, []))
@@ -129,7 +127,7 @@ class TrackIndex:
 
 
 def _is_repeated(time_s: float, size_bytes: int, decoded_bytes: int, decoded_times_s: list[float]) -> bool:
-    """Return whether a report is an interim one within the decoded cumulative report. Most rows are."""
+    """Return whether a report is an interim report within the decoded cumulative one, as most rows are."""
     index = bisect_right(decoded_times_s, time_s)
     is_within = 0 < index < len(decoded_times_s) and time_s - decoded_times_s[index - 1] < FIX_INTERVAL_S
     return is_within and size_bytes < decoded_bytes

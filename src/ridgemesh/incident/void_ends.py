@@ -1,7 +1,7 @@
-"""The ends of an SOS that a thief may have written, with a coordinator that has since been revoked.
+"""The ends of an SOS that a since revoked coordinator may have forged.
 
-Those are its own closures, and the unsigned ends that it has published under other names. The verdict on one
-of the latter is logged, so that it also holds where that end arrives from an honest stream or checkpoint.
+Those are its own closures, and the unsigned ends that it has published under other authors. A void unsigned
+end is flagged in the log, so that it stays void if it arrives from another stream or a checkpoint.
 """
 
 from ridgemesh.incident.log import ALARM_AGE_S_MAX, IncidentLog, is_end_signed
@@ -13,7 +13,7 @@ from ridgemesh.messaging.versioned.kinds import RecordKind
 
 
 def list_void_ends(context: MessagingContext) -> list[InboxMessage | OutboxMessage]:
-    """An end counts as history once both it and its SOS are older than `ALARM_AGE_S_MAX`."""
+    """Return the void ends, except those that are, like their SOS, older than `ALARM_AGE_S_MAX`."""
     store, log, roster = context.store, context.incident_log, context.roster
     assert isinstance(log, IncidentLog) and roster is not None
     if not (ends := list_foreign_ends(store, context.clock.get_steady_s() - ALARM_AGE_S_MAX)):

@@ -119,7 +119,7 @@ class MessagingContext:
         return message.expires_at_s - message.created_at_s - age_s
 
     def get_writer(self) -> bytes:
-        """Return the name under which this node writes versioned records. A new database has another."""
+        """Return this node's writer id for versioned records. A new database has a new incarnation."""
         incarnation = self.store.get_counter(_INCARNATION_COUNTER) or self.store.advance_counter(
             _INCARNATION_COUNTER, self.random.randrange(1, 256**INCARNATION_BYTES)
         )

@@ -14,7 +14,7 @@ def encode_words(values: Iterable[int], order: int) -> str:
 
 
 def parse_words(bits: str, order: int) -> list[int]:
-    """Whatever follows the last whole word is padding."""
+    """Decode `bits`. Any bits after the last complete word are padding."""
     find_words, parse_word = _get_decoder(order)
     return list(map(parse_word, filter(None, find_words(bits))))
 

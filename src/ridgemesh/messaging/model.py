@@ -13,8 +13,8 @@ from ridgemesh.crypto.stored_proof import ProofScheme, StoredProof
 TEXT_BYTES_MAX = 4096
 PAYLOAD_TYPE_MAX = 2**31 - 1
 EXPIRY_S_MAX = 366 * 86_400
-DEFAULT_EXPIRY_S = 2 * 86_400  # A day out of range, and as long again for the backlog and the way back.
-CALLOUT_EXPIRY_S = 3600  # The default of a call-out, which asks who can come now.
+DEFAULT_EXPIRY_S = 2 * 86_400  # A day out of range, and another for the backlog and the proof's return.
+CALLOUT_EXPIRY_S = 3600  # A call-out is useful only for a short time.
 ALTITUDE_M_MAX = 1_000_000
 ACCURACY_M_MAX = 1_000_000
 FIX_AGE_S_MAX = 2**24 - 1  # It also stands for an unknown age.
@@ -63,7 +63,7 @@ class NoticeKind(StrEnum):
     SOS_CLOSE = "sos_close"  # A coordinator ends an SOS that its sender cannot cancel.
     TEAM = "team"  # The recipient's team of the day and its assignment. Without a `team`, it has left one.
     MARKER_REMOVAL = "marker_removal"  # `notice_id` is the marker's id.
-    SOS_OPEN = "sos_open"  # An answer has failed, so the SOS is open again. It is sent only as `records`.
+    SOS_OPEN = "sos_open"  # An answer has failed, so the SOS is reopened. Sent only as `records`.
 
 
 GROUP_NOTICE_KINDS = (NoticeKind.GROUP, NoticeKind.CALLOUT)
@@ -80,7 +80,7 @@ class Notice:
     fix_age_s: int = 0  # The age of `location` when the message was created.
     team: str = ""  # The addressed team of a group message; empty for everyone.
     members: bytes = b""  # The two-byte short addresses of a `TEAM` notice's members.
-    records: bytes = b""  # If set, only these versioned records are sent. The other fields follow.
+    records: bytes = b""  # If set, only these records are sent, and the other fields are derived.
 
 
 class MarkerKind(StrEnum):
@@ -134,7 +134,7 @@ Content = str | Location | Notice | Marker | Answer | TypedPayload
 
 
 def get_payload(content: Content) -> TypedPayload | None:
-    """Return the typed payload as which `content` is sent and stored, if it is one."""
+    """Return the typed payload in which `content` is sent and stored, or None."""
     if isinstance(content, Notice) and content.records:
         return TypedPayload(PayloadType.RECORDS, content.records)
     return content if isinstance(content, TypedPayload) else None
@@ -154,7 +154,7 @@ def is_position_report(message: _Message) -> bool:
 
 
 def is_bulk(message: _Message) -> bool:
-    """Return whether `message` yields to all others, in the outbox and on the radio."""
+    """Return whether `message` has the lowest priority, in the outbox and on the radio."""
     return isinstance(message.content, TypedPayload) and message.content.payload_type == PayloadType.BLOB
 
 
@@ -197,10 +197,10 @@ class PendingReason(StrEnum):
     RETRY_BACKOFF = "retry_backoff"  # An attempt timed out and the next is not due yet.
     REFUSED = "refused"  # The gateway's whitelist is full and it named a retry time.
     STORAGE_FAILED = "storage_failed"  # An attempt cannot be recorded, for example on a full disk.
-    # Another node has taken a copy. The outbox goes on retrying, and none of these is a delivery.
+    # Another node has custody of a copy. The outbox still retries, and none of these is a delivery.
     FORWARDED = "forwarded"  # By a handheld that has a next hop.
-    CARRIED = "carried"  # By a handheld that has none.
-    AT_GATEWAY = "at_gateway"  # It waits there for the recipient.
+    CARRIED = "carried"  # By a handheld without a next hop.
+    AT_GATEWAY = "at_gateway"  # Stored at a gateway until the recipient is heard.
 
 
 @dataclass(frozen=True, slots=True)

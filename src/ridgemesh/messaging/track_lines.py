@@ -1,4 +1,4 @@
-"""Merges one sender's reports into a track, and breaks that at its gaps."""
+"""Merges one sender's reports into a track, and splits the track at its gaps."""
 
 import heapq
 from array import array
@@ -10,7 +10,7 @@ from ridgemesh.messaging.model import Location
 from ridgemesh.messaging.track_report import TrackFix, parse_trail
 
 HOUR_S = 3600
-# Nobody knows the route between two fixes that are further apart than this.
+# Fixes with a longer interval are not joined by a line.
 GAP_S = 120
 # Single positions are minutes apart, and their line shows only the rough route.
 SINGLE_POSITION_GAP_S = 1800
@@ -52,7 +52,7 @@ class TrackChunk(NamedTuple):
 
 
 class TrackClock:
-    """Dates one sender's fixes. Each report has its own correction, which would separate a fix's copies."""
+    """Corrects one sender's fix times with a stable offset, so that copies of a fix get the same time."""
 
     def __init__(self) -> None:
         self._offset_s = 0

@@ -16,7 +16,7 @@ FIX_INTERVAL_S = 30
 FIX_ERROR_M_MAX = 5
 TRAIL_FIX_COUNT_MAX = 120
 TRAIL_AGE_S_MAX = 2**22
-# A trail states no accuracy, so it omits a fix that is worse than this.
+# A trail has no accuracy field, so it omits a fix with a larger error.
 TRACK_ACCURACY_M_MAX = 60
 
 _ALTITUDE_RANGE_M = -499, 9499  # That of a compact location.

@@ -1,8 +1,8 @@
-"""An owner's handling of envelopes for `command`: one commit for a group, and a record with each proof.
+"""An owner's handling of envelopes for `command`: group commit, and a log record attached to each proof.
 
 The gateway stores that record before it transmits the proof. If the record is too long, or the gateway cannot
-store it, the proof waits until the entry has its second disk in another way. If it gets none, the proof
-states that, and its sender retains the message.
+store it, the proof waits for another second copy of the entry. Without one, a single-copy proof is sent, and
+the sender retains the message.
 """
 
 import math
@@ -37,20 +37,24 @@ from ridgemesh.incident.streams.replica import StreamReplica
 from ridgemesh.messaging.model import Marker, Notice, is_position_report
 from ridgemesh.node.member_transport import DELIVERY_ID_COUNT_MAX, MemberTransport
 
-# A gateway transmits the first of several owners' replies. The delay gives each retry another winner.
+# A gateway transmits only the first of several owners' replies. A random delay varies which is first.
 _COMPETING_REPLY_DELAY_S_MAX = 0.5
-_GROUP_SIZE_MAX = 32  # About 50 ms of CPU time, in which the socket is not read.
-# A further routine envelope gets the result BUSY while this many wait, or the oldest for this long. It would
-# otherwise time out at its gateway, and another owner would repeat the work.
+_GROUP_SIZE_MAX = 32  # About 50 ms of CPU time, during which the socket is not read.
+# Beyond this queue length or delay, a routine envelope gets the result BUSY. It would otherwise time out at
+# its gateway, and another owner would repeat the work.
 _QUEUED_COUNT_MAX, _QUEUE_DELAY_S_MAX = 256, 0.3
 _BUSY_RETRY_DELAY_S = 1
-# A commit waits until nothing has arrived for the first time, or for at most the second. Overload then queues
-# here, where it can be refused, and not in the socket, where results and emergencies would wait behind it.
+# A commit starts after `_QUIET_TIME_S` without input, or at the latest after `_GATHERING_TIME_S_MAX`.
+# Overload then queues here, where it can be refused, and not in the socket, where it delays results and
+# emergencies.
 _QUIET_TIME_S, _GATHERING_TIME_S_MAX = 0.002, 0.05
-_OWNER_PUSH_TIMEOUT_S = 3.0  # A recipient of an emergency's copy then publishes its own version.
-_PUBLISHER_COUNT_PER_TURN = 4  # The others wait for further timeouts, or each would push it to all.
-_PROOF_LIFETIME_S = 60.0  # Its sender then retries anyway.
-_PROOF_COUNT_MAX = 2  # Of one message. A sender that asks again may not accept this coordinator's signature.
+# After this timeout, a recipient of an emergency's copy publishes its own version.
+_OWNER_PUSH_TIMEOUT_S = 3.0
+# Recipients of higher rank wait for further timeouts, to limit duplicate pushes.
+_PUBLISHER_COUNT_PER_TURN = 4
+_PROOF_LIFETIME_S = 60.0  # By then the sender has retried.
+# Per message. More retries suggest that the sender rejects this coordinator's signature.
+_PROOF_COUNT_MAX = 2
 
 
 @dataclass(slots=True)
@@ -59,7 +63,8 @@ class _Request:
     delivery: Delivery
     received_at_s: float
     replies: list[Packet] = field(default_factory=list)
-    keys: list[bytes] = field(default_factory=list)  # Of the log entry that a proof among `replies` confirms.
+    # The key of the log entry that a proof in `replies` confirms.
+    keys: list[bytes] = field(default_factory=list)
     is_rejected: bool = False
     is_state: bool = False  # An emergency, a notice or a marker.
 
@@ -68,7 +73,7 @@ class _Request:
 class _Proof:
     delivery: PendingDelivery
     key: bytes
-    sequence: int  # Of the entry with `key` in the own stream.
+    sequence: int  # The sequence number of the entry with `key` in this node's stream.
     is_state: bool
     deadline_s: float
 
@@ -88,12 +93,13 @@ class CommandTransport(MemberTransport):
         )
         self._messenger, self._log, self._replica = messenger, messenger.log, replica
         self._requests: dict[tuple[int, int], _Request] = {}  # Not yet committed, by gateway and delivery id.
-        self._request: _Request | None = None  # While the messenger handles it.
+        self._request: _Request | None = None  # The request that the messenger is handling.
         self._commit_due_s = self._gathering_end_s = math.inf
         self._proof_counts: OrderedDict[bytes, int] = OrderedDict()  # By key.
-        self._carriers: OrderedDict[int, _Proof] = OrderedDict()  # Those with a record, by delivery id.
+        # Proofs with an attached record, by delivery id.
+        self._carriers: OrderedDict[int, _Proof] = OrderedDict()
         self._waiting_proofs: list[_Proof] = []
-        # The unsent replies to copies, by gateway and delivery id. A duplicate's proof would be longer.
+        # The unsent replies to copies, by gateway and delivery id. A duplicate's new proof is longer.
         self._copy_replies: OrderedDict[tuple[int, int], list[Packet]] = OrderedDict()
 
     @property
@@ -129,7 +135,7 @@ class CommandTransport(MemberTransport):
         super().handle_timer(now_s)
 
     def release_proofs(self, now_s: float) -> None:
-        """A silent gateway releases no proof: the silence may be an outage of this node's own uplink."""
+        """Send the proofs whose entry is stored or refused. A timeout may be this node's own outage."""
         waiting, self._waiting_proofs, replica = self._waiting_proofs, [], self._replica
         for proof in waiting:
             packet, is_stored = proof.delivery.packet, proof.sequence in replica.writer.stored
@@ -150,7 +156,7 @@ class CommandTransport(MemberTransport):
             return packet
         identity, variant = self._messenger.context.identity, self._random.randrange(2)
         proof = create_single_copy_proof(identity, entry.copies[0][0], variant)
-        if packet.kind is PacketKind.BUNDLE:  # It ends with the signature too.
+        if packet.kind is PacketKind.BUNDLE:  # A bundle's payload also ends with the signature.
             proof = packet.payload[:-SIGNATURE_BYTES] + proof[-SIGNATURE_BYTES:]
         return packet._replace(payload=proof)
 
@@ -186,7 +192,7 @@ class CommandTransport(MemberTransport):
         return len(self._requests) < _QUEUED_COUNT_MAX and now_s < oldest_s + _QUEUE_DELAY_S_MAX
 
     def _commit_group(self, now_s: float) -> None:
-        """The driver reads the socket between two calls, so a higher load makes larger groups."""
+        """Commit the queued requests. The socket is read between calls, so groups grow with the load."""
         keys = sorted(self._requests, key=lambda key: not self._requests[key].delivery.packet.is_emergency)
         requests = [self._requests.pop(key) for key in keys[:_GROUP_SIZE_MAX]]
         self._commit_due_s, self._gathering_end_s = now_s if self._requests else math.inf, math.inf
@@ -235,14 +241,14 @@ class CommandTransport(MemberTransport):
             turn_index = self._replica.get_turn_index(now_s) // _PUBLISHER_COUNT_PER_TURN
             self._log.mark_provisional(last_row_id, now_s + delay_s * (1 + turn_index))
         if is_copy or self._channel.roster.get_role(request.gateway) is not Role.GATEWAY:
-            request.keys.clear()  # Its owner, or its author, is another coordinator and has logged it.
+            request.keys.clear()  # Another coordinator, the owner or the author, has logged it.
 
     def _answer_request(self, request: _Request, now_s: float) -> None:
         gateway, delivery = request.gateway, request.delivery
         key = gateway, delivery.delivery_id
         self.dispatcher.record_serving_gateway(delivery.packet.source, gateway)
-        if delivery.flags & DeliveryFlag.COPY:  # It gets no result, so that its retry gets an answer.
-            # A sender gets few rejections, so this may be its only one.
+        if delivery.flags & DeliveryFlag.COPY:  # A copy gets no result, so that a retry is answered.
+            # Rejections are rate-limited, so this may be the only one for the sender.
             for packet in request.replies if request.is_rejected else ():
                 self.dispatcher.schedule_delivery(self._create_reply(delivery, packet, True, now_s))
             if (

@@ -28,7 +28,7 @@ _TYPOGRAPHIC = "\u00a0\u2018\u2019\u201c\u201d"
 
 _RADIO_FIELD_NAMES = frozenset(parameter.name for parameter in fields(RadioParameters))
 _LORA_DERIVED_NAMES = ("bitrate_bps", "preamble_s", "latency_s", "jitter_s", "frequency_count", "retune_s")
-_IGNORED_KEYS = "format", "radio.plans_cells"  # Release 0.7.0 wrote the latter for every relay.
+_IGNORED_KEYS = "format", "radio.plans_cells"  # Release 0.7.0 wrote `radio.plans_cells`.
 _SETTINGS_BY_KEY = {setting.key: setting for setting in SETTINGS}
 
 

@@ -19,7 +19,7 @@ if TYPE_CHECKING:
 
 
 class HostControl(Protocol):
-    """What remote commands need of a relay's or gateway's host. Each `settings` is TOML."""
+    """The host interface for remote commands at a relay or gateway. Each `settings` is TOML."""
 
     is_on_trial: bool  # The node runs with settings that the next start discards.
 
@@ -27,7 +27,7 @@ class HostControl(Protocol):
         """Return whether the node runs with `settings`. Raise `InputError` if it cannot."""
 
     def prepare_trial(self, settings: str) -> None:
-        """Have only the next start use `settings`."""
+        """Store `settings` for the next start only."""
 
     def commit_trial(self) -> None: ...
 

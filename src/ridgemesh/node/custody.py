@@ -1,4 +1,4 @@
-"""Which roles keep bundles, and in how many bytes."""
+"""The size of the bundle store for each role."""
 
 from ridgemesh.crypto.roster import Role
 from ridgemesh.custody.gateway import GATEWAY_STORE_BYTES

@@ -27,7 +27,7 @@ class EndpointNode(Node):
         return self.messenger.take_events()
 
     def find_custody(self, message_id: bytes) -> "Custody | None":
-        """Return who last took a copy of the pending message, if anyone."""
+        """Return the last holder of a copy of the pending message, if any."""
         return self.messenger.custody.find_custody(message_id) if self.messenger.custody else None
 
 

@@ -17,7 +17,7 @@ class NodeLayout:
         self.group_secret = directory / "group.key"
         self.authority_key = directory / "authority.pub"
         self.roster = directory / "roster.bin"
-        self.admission = directory / "certificates.bin"  # Optional: those that existed at provisioning.
+        self.admission = directory / "certificates.bin"  # Optional: the certificates at provisioning.
         self.guests = directory / "guests.bin"  # Optional: a coordinator's delegation, and its guests.
         self.announces = directory / "announces.bin"  # Optional, on a gateway.
         self.console_certificate = directory / "console.pem"  # Optional, for HTTPS.

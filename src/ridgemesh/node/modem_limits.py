@@ -1,4 +1,4 @@
-"""What a modem's chip and the radio regulations permit."""
+"""The limits that a modem's chip and the radio regulations impose."""
 
 from itertools import pairwise
 
@@ -19,7 +19,7 @@ _US_BAND_HZ = range(902_000_000, 928_000_001)
 _US_FIXED_BANDWIDTH_HZ_MIN = 500_000
 _SX126X_BAND_HZ = range(150_000_000, 960_000_001)
 _SX1280_FREQUENCY_HZ_MIN = 2_400_000_000  # Such a chip has other bandwidths, which are not checked.
-_SPACING_FACTOR_MIN = 1.5  # Of the bandwidth. The radio model's 40 dB of rejection is not assumed closer.
+_SPACING_FACTOR_MIN = 1.5  # Times the bandwidth. The model's 40 dB of rejection is assumed only from here.
 _SPAN_HZ_MAX = 26_000_000  # The widest band for which the chip's image rejection is calibrated at once.
 
 

@@ -11,7 +11,7 @@ from ridgemesh.core.ports import RadioParameters
 
 # What a node assumes of a KISS TNC unless its configuration says otherwise.
 TNC_PARAMETERS = RadioParameters(latency_s=0.015, jitter_s=0.01, retune_s=None)
-# These drivers set the power of the radio chip, and a board's amplifier may survive no more than this.
+# These drivers set the radio chip's power. More than `SAFE_POWER_DBM` may damage a board's amplifier.
 CHIP_POWER_SCHEMES = "meshcore", "sx126x"
 SAFE_POWER_DBM = 8
 

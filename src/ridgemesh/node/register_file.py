@@ -19,9 +19,9 @@ SNAPSHOT_BYTES_MAX = 16 * 2**20
 
 
 class RegisterFile:
-    """A `Flash` that its first write creates, so that a command can read it beside the running node.
+    """A `Flash` whose file is created by the first write, so that a command can read it beside the node.
 
-    That write reserves `reserved_bytes`, within which later ones succeed on a full disk.
+    That write reserves `reserved_bytes`, within which later writes succeed on a full disk.
     """
 
     size_bytes = CERTIFICATES.end
@@ -67,7 +67,7 @@ class RegisterFile:
 
 
 def read_snapshot(path: Path) -> Snapshot:
-    """Return an empty one if `path` does not exist."""
+    """Return an empty snapshot if `path` does not exist."""
     try:
         return parse_snapshot(read_binary_file(path, SNAPSHOT_BYTES_MAX)) if path.exists() else Snapshot()
     except MalformedPacketError as error:
@@ -86,7 +86,7 @@ def read_register(path: Path, founding: Roster, role: Role = Role.COORDINATOR) -
 def load_certified_roster(
     layout: NodeLayout, founding: Roster, role: Role, address: bytes
 ) -> CertifiedRoster:
-    """Return the register of the node with the 16-byte `address`, with what its other files add to that."""
+    """Return the roster of the node with the 16-byte `address`, merged from its register and snapshots."""
     roster, snapshot = read_register(layout.register, founding, role), read_snapshot(layout.admission)
     try:
         import_statement(roster, snapshot)
@@ -99,7 +99,8 @@ def load_certified_roster(
         if member := roster.find_record(address):
             roster.own_short_address = member.short_address
         snapshot_hash = sha256(snapshot.encode()).digest()
-        if roster.register.read_slot(SINGLETONS, SNAPSHOT_HASH_SLOT) != snapshot_hash:  # It takes seconds.
+        # An import takes seconds.
+        if roster.register.read_slot(SINGLETONS, SNAPSHOT_HASH_SLOT) != snapshot_hash:
             import_snapshot(roster, snapshot, is_strict=False)
             roster.register.write_slot(SINGLETONS, SNAPSHOT_HASH_SLOT, snapshot_hash)
         import_snapshot(roster, read_snapshot(layout.guests), is_strict=False)

@@ -1,4 +1,4 @@
-"""Orders a coordinator's datagrams for a congested uplink: replication waits behind everything else."""
+"""Prioritizes a coordinator's datagrams on a congested uplink. Replication has the lowest priority."""
 
 import math
 from collections import deque
@@ -9,17 +9,17 @@ from ridgemesh.backbone.session import UplinkSession
 from ridgemesh.core.ports import UplinkPort
 
 _POLL_INTERVAL_S = 0.005
-_UNSENT_BYTES_MAX = 1024  # Replication adds nothing to this much, which takes 0.13 s at 64 kbit/s.
-_COUNT_MAX = 4096  # In each queue. Every sender repeats what is dropped.
+_UNSENT_BYTES_MAX = 1024  # Replication pauses at this backlog, which takes 0.13 s at 64 kbit/s.
+_COUNT_MAX = 4096  # Per queue. Senders retry dropped datagrams.
 _BULK_COUNT_PER_TURN = 64
 _BACKLOG_AGE_S = 2.0
 _AGE_S_MAX = 10.0
 
 
 class SendQueue:
-    """A bulk datagram is stamped when it leaves, because a replay window tolerates little reordering.
+    """A bulk datagram is stamped when it is dequeued, because a replay window tolerates little reordering.
 
-    Other packets are dropped once their queue has not been empty for `wait_s_max`.
+    Other packets are dropped once their queue has been nonempty for `wait_s_max`.
     """
 
     def __init__(

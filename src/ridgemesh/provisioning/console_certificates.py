@@ -1,6 +1,6 @@
-"""X.509 certificates with which a node serves its console over HTTPS, so that a phone gives it its position.
+"""X.509 certificates for a node's HTTPS console, which a phone requires before it shares its position.
 
-The root's key is derived from the authority's, so it needs no file and no further backup.
+The root's key is derived from the authority's, so it needs no file and no separate backup.
 """
 
 import hmac
@@ -32,7 +32,7 @@ def _create_key_usage(is_root: bool) -> x509.KeyUsage:
 
 
 class ConsoleAuthority:
-    """`root` has the same bytes in every run, and can vouch only for the consoles' own names."""
+    """`root` is deterministic, and its name constraints permit only the consoles' host names."""
 
     def __init__(self, authority: Identity) -> None:
         seed = hmac.digest(authority.private_key, b"ridgemesh console root 1", "sha256")

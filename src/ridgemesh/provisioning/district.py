@@ -81,7 +81,7 @@ class DistrictLayout:
         self.roster = directory / "roster.bin"
         self.certificates = directory / "certificates.bin"  # With the statement and the delegations.
         self.copy_index = directory / "authority.copy"  # Only in a backup.
-        self.backup_mark = directory / "authority.backup"  # Until its first merge or new key.
+        self.backup_mark = directory / "authority.backup"  # Exists until the first merge or new key.
         self.settings = directory / "settings.toml"
         self.update_file = directory / "district.update"
         self.nodes_directory = directory / "nodes"
@@ -231,7 +231,7 @@ class District:
         return self._commit_members(members, identities)
 
     def _complete_founding_roster(self, pending_members: Sequence[PendingMember] = ()) -> None:
-        """A roster from before 0.2.0 lacks proof keys and the command key. A statement ends its changes."""
+        """Add the proof and command keys that a roster before 0.2.0 lacks, unless a statement exists."""
         if self.roster.statements.current:
             return
         founding = copy(self.roster.founding)
@@ -316,9 +316,9 @@ class District:
         return later_members
 
     def merge_roster(self, path: Path) -> MergeResult:
-        """Take in what a node or another copy of the district has, from any of its three files.
+        """Merge the roster, register or snapshot at `path`, from a node or another copy of the district.
 
-        The other two are read too if they are beside `path`.
+        The other two files are also read if they are in the same directory.
         """
         roster, other_layout = self.roster, NodeLayout(path.parent)
         is_roster = read_binary_file(path, SNAPSHOT_BYTES_MAX).startswith(ROSTER_MAGIC)
@@ -351,7 +351,7 @@ class District:
         )
 
     def _merge_founding_roster(self, other: Roster) -> MergeResult:
-        """Join two histories that a release before 0.8.0 has signed, and repeat the later revocations."""
+        """Merge two histories signed before release 0.8.0, and reapply the later revocations."""
         roster = self.roster
         revoked_addresses = [member.address for member in roster if member.is_revoked]
         key_epoch, result = roster.key_epoch, merge_rosters(self._authority, roster.founding, other)

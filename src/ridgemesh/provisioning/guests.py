@@ -1,4 +1,4 @@
-"""The admission of guests by a coordinator, within the authority's delegation, and without any connection."""
+"""The offline admission of guests by a coordinator, within the authority's delegation."""
 
 import json
 import os
@@ -73,7 +73,7 @@ class Delegate:
             }
 
     def export_guests(self) -> Snapshot:
-        """Omit the certificates that another has replaced."""
+        """Return the guests' certificates, except those that have been replaced."""
         read_data = self.roster.certificates.read_data
         certificates = (data for address, data in self._certificates.items() if data == read_data(address))
         return Snapshot(
@@ -81,7 +81,7 @@ class Delegate:
         )
 
     def accept_delegations(self, items: Iterable[bytes]) -> list[Delegation]:
-        """Keep those of `items` that are for this coordinator, and return the new ones."""
+        """Store the delegations in `items` that are for this coordinator, and return the new ones."""
         with convert_malformed_errors():
             delegations = [
                 item
@@ -181,7 +181,7 @@ class Delegate:
             raise InputError(f"{path}: {error}") from error
 
     def _list_delegations(self) -> list[Delegation]:
-        """Return the valid ones, starting with the one that lasts longest."""
+        """Return the valid delegations, latest expiry first."""
         roster, membership = self.roster, self._membership
         if membership.is_revoked or roster.get_refusal(membership.short_address):
             raise InputError("this coordinator is revoked")
@@ -207,7 +207,7 @@ class Delegate:
     def _certify_guest(
         self, member: Member, delegation: Delegation, lifetime_s: float, expiry_min_s: int = 0
     ) -> Certificate:
-        """Nodes keep the certificate that lasts longest, so a renewal must end at `expiry_min_s` or later."""
+        """Nodes keep the certificate that expires last, so a renewal lasts until `expiry_min_s` at least."""
         expiry_s = min(max(int(self.roster.time_s + lifetime_s), expiry_min_s), delegation.expiry_s)
         certificate = Certificate(member, self.roster.key_epoch, expiry_s, delegation=delegation)
         data = self._certificates[member.short_address] = sign_successor(
@@ -236,7 +236,7 @@ class Delegate:
 
 @contextmanager
 def open_delegate(directory: Path) -> Iterator[Delegate]:
-    """The lock is on the node's key, because the running node locks the directory."""
+    """Locks the node's key file, because the running node locks the directory."""
     layout = NodeLayout(directory)
     layout.check_provisioned()
     with lock_directory(layout.identity_key):

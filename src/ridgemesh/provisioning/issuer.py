@@ -1,4 +1,4 @@
-"""The authority's decisions about certificates, delegations and the statement. It does no I/O."""
+"""Issues the authority's certificates, delegations and statements, without I/O."""
 
 from collections.abc import Iterable, Sequence
 from functools import cached_property
@@ -38,9 +38,9 @@ BACKUP_GENERATION_GAP = 8
 
 
 def sign_successor(roster: CertifiedRoster, certificate: Certificate, issuer: Identity) -> bytes:
-    """Nodes compare one-byte fingerprints, so that of a guest's renewal must differ from the stored one.
+    """Sign `certificate` so that its one-byte fingerprint differs from that of the stored certificate.
 
-    Another certificate has no field to spare, and is returned even with the same fingerprint.
+    Only a guest's expiry can be adjusted, so any other certificate may have the same fingerprint.
     """
     stored_fingerprint = roster.certificates.get_fingerprint(certificate.member.short_address)
     data = sign_certificate(certificate, issuer)
@@ -53,7 +53,7 @@ def sign_successor(roster: CertifiedRoster, certificate: Certificate, issuer: Id
 def list_free_addresses(roster: CertifiedRoster, addresses: Iterable[int]) -> list[int]:
     """Return those of `addresses` that were never issued, and then those that the statement has freed.
 
-    The longer ago a holder was revoked or expired, the fewer nodes still take it for a member.
+    The oldest revocations and expiries come first, because the fewest nodes still accept their holders.
     """
     ranks = {}
     for address in addresses:
@@ -138,10 +138,14 @@ class Issuer:
             self._sign_statement([], self.roster.key_epoch, utc_s)
 
     def merge_roster(self, other: CertifiedRoster, utc_s: float) -> list[Member]:
-        """Take in what a node has verified. Return the members whose short address was issued twice."""
+        """Merge `other`, which a node has verified.
+
+        Return the members whose short address was issued twice.
+        """
         own, conflicts, self.is_backup = self.roster, [], False
         own_entries, entries = (list(item.statements.generate_entries()) for item in (own, other))
-        # The statement of the merge then has a grant for each coordinator. Others may need that statement.
+        # Import first, so that the merged statement has a grant for each coordinator. Some certificates are
+        # accepted only after that statement.
         import_snapshot(own, Snapshot(certificates=tuple(other.certificates.list_data())), is_strict=False)
         is_later = other.number > own.number and other.key_epoch >= own.key_epoch
         is_earlier = other.number < own.number or other.get_fingerprint() == own.get_fingerprint()
@@ -263,7 +267,7 @@ class Issuer:
         ]
 
     def _list_valid_delegations(self) -> list[Delegation]:
-        """Only the statement ends one, because relays have no other clock."""
+        """Expiry is judged by `statement_time_s`, because relays have no other clock."""
         roster = self.roster
         return [
             item
@@ -300,7 +304,7 @@ class Issuer:
         return self._free_addresses[role].pop(0)
 
     def _find_free_range(self, count: int) -> int:
-        """Return the start of the highest one, because members get the lowest addresses."""
+        """Return the start of the highest range of `count` free addresses. Members get the lowest ones."""
         addresses = sorted(self._free_addresses[Role.HANDHELD])
         pairs = zip(addresses, addresses[count - 1 :], strict=False)
         start = max((first for first, last in pairs if last - first == count - 1), default=None)

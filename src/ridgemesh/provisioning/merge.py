@@ -1,4 +1,4 @@
-"""Joins two histories of a founding roster, which a release before 0.8.0 signed from a restored backup."""
+"""Merges two histories of a founding roster, forked by a restored backup before release 0.8.0."""
 
 from collections.abc import Sequence
 from copy import copy

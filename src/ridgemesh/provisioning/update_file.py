@@ -1,4 +1,4 @@
-"""The file that leaves the authority: the signed records, and the keys wrapped for each member."""
+"""The authority's update file: the signed records, and the keys wrapped for each member."""
 
 import struct
 from collections.abc import Iterable
@@ -25,7 +25,7 @@ from ridgemesh.node.config import ENDPOINT_ROLES
 from ridgemesh.node.directory import DistrictCredentials
 from ridgemesh.node.files import read_binary_file
 
-FORMAT_VERSION = 1  # Releases before 0.8.0 wrote it.
+FORMAT_VERSION = 1  # Written by releases before 0.8.0.
 CERTIFIED_FORMAT_VERSION = 2
 FILE_BYTES_MAX = 24 * 2**20
 

@@ -11,7 +11,7 @@ from zipfile import ZipFile
 from ridgemesh.core.errors import InputError
 
 EXPANDED_BYTES_MAX = 64 * 2**20
-CELL_COUNT_MAX = 2_000_000  # It includes the empty cells before the last one of each row.
+CELL_COUNT_MAX = 2_000_000  # Includes the empty cells before the last cell of each row.
 
 Records = list[tuple[int, list[str]]]  # Each row's number and cells.
 
@@ -29,13 +29,13 @@ def read_sheets(data: bytes) -> dict[str, Records]:
         if expanded_bytes > EXPANDED_BYTES_MAX:
             raise InputError(f"it expands to {expanded_bytes} bytes, exceeding {EXPANDED_BYTES_MAX}")
         with (
-            warnings.catch_warnings(action="ignore"),  # They are about styles and other unsupported parts.
+            warnings.catch_warnings(action="ignore"),  # The warnings concern styles and other unused parts.
             closing(load_workbook(io.BytesIO(data), read_only=True, data_only=True)) as workbook,
         ):
             return _read_visible_sheets(workbook.worksheets)
     except InputError:
         raise
-    except Exception as error:  # The library passes on whatever its ZIP, XML and number parsers raise.
+    except Exception as error:  # openpyxl propagates any exception of its ZIP, XML and number parsers.
         raise InputError(
             f'it is no readable .xlsx workbook ({error}); save the sheet as "CSV UTF-8"'
         ) from error
@@ -45,7 +45,7 @@ def _read_visible_sheets(sheets: list[Any]) -> dict[str, Records]:
     records: dict[str, Records] = {sheet.title: [] for sheet in sheets if sheet.sheet_state == "visible"}
     cell_count = 0
     for sheet in (sheet for sheet in sheets if sheet.title in records):
-        sheet.reset_dimensions()  # Some programs save wrong ones, which would hide rows.
+        sheet.reset_dimensions()  # Some programs save wrong dimensions, which would hide rows.
         for row_number, row in enumerate(sheet.iter_rows(), 1):
             if (cell_count := cell_count + 1 + len(row)) > CELL_COUNT_MAX:
                 raise InputError(f"it has more than {CELL_COUNT_MAX} cells")

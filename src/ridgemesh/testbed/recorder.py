@@ -29,7 +29,7 @@ from ridgemesh.testbed.sim.scheduler import SIMULATED_UTC_ORIGIN_S, Scheduler
 
 
 class RouteSample(NamedTuple):
-    """What the status of a relay or gateway said of its route."""
+    """The route in one status of a relay or gateway."""
 
     at_s: float
     name: str
@@ -73,7 +73,7 @@ class Recorder:
         self._backbone_counts_since_boot: dict[str, dict[str, int]] = {}
 
     def allow_unscripted_messages(self) -> UnscriptedMessageChecker:
-        """Judge a message that no event has submitted by its sender's outbox. It is otherwise a violation."""
+        """Check messages that no event submitted against their sender's outbox instead of rejecting them."""
         self.unscripted = self.unscripted or UnscriptedMessageChecker(self._context)
         return self.unscripted
 

@@ -198,7 +198,7 @@ def get_node_name(event: Event) -> str | None:
 
 
 def get_first_effect_s(event: Event) -> float:
-    """Return the time of `event`, or that of the copy which it restores of a disk."""
+    """Return the time of `event`, or of the disk snapshot that it restores."""
     is_stale = isinstance(event, FaultEvent) and _select_disk(event) == "stale"
     return event.at_s - STALE_DISK_AGE_S * is_stale
 

@@ -16,7 +16,7 @@ def list_evicted_keys(
 ) -> list[_Key]:
     """Return the older half of the unused entries of the owners that have the most.
 
-    Any client can make its own entries look used, so use protects them only up to half of `table`.
+    Any client can make its own entries appear used, so use protects at most half of `table`.
     """
     owners = {key: get_owner(entry) for key, entry in table.items() if not is_in_use(entry)}
     if 2 * len(owners) < len(table):
@@ -43,7 +43,7 @@ def insert_fairly(
     get_owner: Callable[[_Entry], Hashable],
     is_in_use: Callable[[_Entry], bool] = lambda entry: False,
 ) -> None:
-    """Insert `entry` as the newest. A table that has `count_max` others first loses `list_evicted_keys`."""
+    """Insert `entry` as the newest. If `table` has `count_max` others, first evict `list_evicted_keys`."""
     table.pop(key, None)
     for evicted_key in list_evicted_keys(table, get_owner, is_in_use) if len(table) >= count_max else ():
         del table[evicted_key]

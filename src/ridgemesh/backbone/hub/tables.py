@@ -71,7 +71,7 @@ class Path:
 
 
 def insert_path(table: MutableMapping[bytes, Path], path: Path, now_s: float) -> None:
-    """Insert or replace `path`. A full `table` loses unused paths of the clients that have the most."""
+    """Insert or replace `path`. A full `table` evicts unused paths of the clients that have the most."""
     if current_path := table.get(path.announce.address):
         path.used_at_s = max(path.used_at_s, current_path.used_at_s)
     insert_fairly(

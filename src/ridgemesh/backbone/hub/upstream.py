@@ -28,20 +28,20 @@ class _Publication:
 
 
 class Upstream:
-    """Publishes one announce for each tick, which is below a stock ingress limit. Clients take turns."""
+    """Publishes one announce per tick, which is below a stock ingress limit, round-robin by client."""
 
     def __init__(self, random: Random) -> None:
         self.connection_id: int | None = None
         self._random = random
         self._identity: Identity | None = None
         self._publications: dict[bytes, _Publication] = {}
-        self._served_owners: set[Hashable] = set()  # Those that have had their turn in this round.
+        self._served_owners: set[Hashable] = set()  # The owners already served in this round.
 
     def open_tunnel(self, connection_id: int) -> BackbonePacket:
         """Return the first packet of a new connection. It restores the paths, if the public hub has them."""
         self.connection_id = connection_id
         self._identity = self._identity or generate_identity(self._random)
-        for publication in self._publications.values():  # Nothing says whether it has.
+        for publication in self._publications.values():  # The public hub may have lost the paths.
             publication.state = min(publication.state, _State.DUE_AGAIN)
         return create_tunnel_synthesis(self._identity, self._random, _INTERFACE_HASH)
 

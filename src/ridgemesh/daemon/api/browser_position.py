@@ -59,7 +59,7 @@ class BrowserPosition:
         now_s = self._host.get_uptime_s()
         if now_s - age_s > self._fix_uptime_s:
             self._location, self._fix_uptime_s = location, now_s - age_s
-            # An old fix would use up the interval, and delay the report of a current one.
+            # A stale fix would consume the interval, and delay the report of a current one.
             if age_s <= _FRESH_FIX_AGE_MAX_S and (fix := self.get_fix()) and fix[0] is location:
                 self._reporter.offer_fix(*fix, now_s)
         return {}

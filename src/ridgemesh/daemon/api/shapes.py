@@ -134,7 +134,7 @@ class ShapeApi:
         return Response(text, headers={"Content-Type": f"application/{_CONTENT_TYPES[format_name]}"})
 
     async def _measure_coverage(self, request: Request) -> dict[str, Any]:
-        """A result rests on all tracks of the period, so a segment that is not finished is omitted."""
+        """Return only the completed segments, because a result depends on all tracks of the period."""
         get_incident_log(self._context, "measure coverage, which needs every member's track")
         utc_s = self._context.get_utc_s()
         since_s = parse_query(request, SinceQuery).get("since_s", find_search_start_s(self._context))

@@ -42,7 +42,7 @@ class TrackApi:
     def __init__(self, server: HttpServer, context: MessagingContext, cache_path: Path) -> None:
         self.index = TrackIndex(context.store, context.identity.address)
         self._context = context
-        self._instance_id = secrets.token_hex(4)  # The cursor of an earlier process starts again.
+        self._instance_id = secrets.token_hex(4)  # Invalidates the cursors of an earlier process.
         self._cache = TrackCache(cache_path) if context.incident_log else None
         self._cached_version = 0  # 0 if the file must be written again.
         self._cache_task = server.start_background_task(self._load_cache())
@@ -50,7 +50,7 @@ class TrackApi:
         server.add_api_routes(("GET", "/tracks", self._list_chunks))
 
     async def update_index(self) -> bool:
-        """Return whether rows remain to be indexed. The node runs between the steps."""
+        """Return whether rows remain to be indexed. It yields to the event loop between steps."""
         await asyncio.shield(self._cache_task)
         deadline_s = time.monotonic() + _INDEXING_TIME_S_MAX
         while self.index.read_rows(self._context.get_utc_s()):

@@ -1,4 +1,4 @@
-"""Files that exceed the limit on a request's body. A client sends one in parts, and then names it."""
+"""Files that exceed the limit on a request's body. A client uploads the parts, and then passes the id."""
 
 from collections import OrderedDict
 from typing import Any
@@ -12,7 +12,7 @@ from ridgemesh.daemon.api.request_schema import Unsigned
 from ridgemesh.daemon.field_schema import UPLOAD_BYTES_MAX
 from ridgemesh.node.validation import convert_input
 
-_UPLOAD_COUNT_MAX = 3  # A further one displaces the oldest.
+_UPLOAD_COUNT_MAX = 3  # A further upload evicts the oldest.
 
 
 class Uploads:

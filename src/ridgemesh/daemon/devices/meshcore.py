@@ -22,7 +22,7 @@ POLL_INTERVAL_S = 5.0
 SIGNAL_REPORT_TIMEOUT_S = 0.05
 CONFIRMATION_TIMEOUT_S = 0.5  # Shorter than a board's boot, so that no restart follows a timely answer.
 
-_FIRST_RELEASE = "1.19.0"  # With `PROTOCOL_VERSION`.
+_FIRST_RELEASE = "1.19.0"  # The first firmware with `PROTOCOL_VERSION`.
 _BATTERY_POLL_COUNT = 12  # The query blocks some boards for 10 ms, so only one poll in this many has it.
 _REBOOT_FAILURE_COUNT = 3  # Consecutive failed transmissions.
 _SERIAL_FLUSH_S = 0.1
@@ -110,7 +110,7 @@ class MeshCoreModem(LoraModem):
         self._write_bytes(encode_hardware_frame(Subcommand.GET_RADIO))
 
     def _defer_confirmation(self, frame: bytes) -> None:
-        """First read any answer that has waited through a pause of the host, since it confirms nothing."""
+        """First read any response buffered during a pause of the host, since it is stale."""
         timer = asyncio.get_running_loop().call_later(_SERIAL_FLUSH_S, self._request_confirmation, frame)
         self._unsent_frame = frame, timer
 
@@ -172,7 +172,7 @@ class MeshCoreModem(LoraModem):
             self._check_airtime(int.from_bytes(airtime_data, "little"))
 
     def _check_airtime(self, airtime_ms: int) -> None:
-        """The other queries echo the request. Only this one follows the settings that the chip accepted."""
+        """Verify the settings by their airtime. The other queries only echo the requested values."""
         expected_ms = round(1000 * self.parameters.get_airtime_s(LORA_PACKET_BYTES_MAX))
         if abs(airtime_ms - expected_ms) > _AIRTIME_TOLERANCE * expected_ms:
             raise OSError(

@@ -54,7 +54,7 @@ class _Check:
     name: str
     reply_frequency: int = 0
     listen_frequency: int = 0
-    is_interrupted: bool = False  # By a frame that carrier sense must hold back until the reply has ended.
+    is_interrupted: bool = False  # By a frame that carrier sense must defer until the reply has ended.
     delays_s: list[float] = field(default_factory=list)
     margins_db: list[float] = field(default_factory=list)
 
@@ -127,7 +127,7 @@ class CheckInitiator(Node):
         self._modem.tune_frequency(check.listen_frequency)
 
     def _finish_trial(self, now_s: float) -> None:
-        """The pause lets a held frame leave, and keeps both ends within the duty cycle."""
+        """Pause so that a deferred frame is sent, and both ends stay within the duty cycle."""
         self._expected_s, self._interruption_s, self._timeout_s = None, math.inf, math.inf
         self._modem.tune_frequency(0)
         airtime_s = self._parameters.get_airtime_s(self._check.reply_bytes)

@@ -1,6 +1,6 @@
 """The RNode LoRa modem: KISS framing with its own commands.
 
-Its READY only answers a poll for room in its queue, and says nothing of a frame's end, so nodes get none.
+Its READY reports only free queue space, not the end of a frame, so it is not passed on to the node.
 """
 
 import asyncio

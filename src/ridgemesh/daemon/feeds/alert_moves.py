@@ -8,14 +8,14 @@ from ridgemesh.core.bounded import insert_bounded
 from ridgemesh.daemon.feeds.cot import ALERT_TYPE, CANCELLATION_TYPE, MOVE_TAG
 from ridgemesh.daemon.feeds.peer_events import PeerEvents, parse_point
 
-_DISTANCE_MIN_DEGREES = 0.0003  # About 30 m. Each move may sound a client's alarm, so GPS noise must not.
+_DISTANCE_MIN_DEGREES = 0.0003  # About 30 m, which exceeds GPS noise. Each move may trigger a client's alarm.
 _UID_COUNT_MAX = 1024
 
 
 class AlertMover:
     def __init__(self, peer_events: PeerEvents) -> None:
         self._peer_events = peer_events
-        self._points: OrderedDict[str, tuple[float, float]] = OrderedDict()  # Those that the server repeats.
+        self._points: OrderedDict[str, tuple[float, float]] = OrderedDict()  # As the server has them, by uid.
 
     def encode_cancellation(self, document: bytes) -> bytes:
         """Return what must precede the event `document`: nothing, unless it is an alert that has moved."""

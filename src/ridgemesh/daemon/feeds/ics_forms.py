@@ -159,7 +159,7 @@ def _generate_assignments(source: FormSource) -> Iterator[str]:
 
 
 def _generate_check_ins(source: FormSource) -> Iterator[str]:
-    """One row is a person's stay, which may have begun before the period."""
+    """Yield a row for each person's sign-in, which may precede the period."""
     stays: list[list[LogLine]] = []
     open_stays: dict[str, list[LogLine]] = defaultdict(list)  # By call sign.
     for line in source.list_status_lines():

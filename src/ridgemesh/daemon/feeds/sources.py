@@ -48,12 +48,13 @@ class FeedArbiter:
         return replica.acquire_lease(sha256(server_name.encode()).digest(), self._get_time_s(), is_working)
 
     def acquire_item(self, server_name: str | None, item_id: bytes, is_working: bool) -> bool:
-        """Select one of the coordinators that have a private item, which the feed's holder may lack."""
+        """Elect one of the coordinators that have a private item, which the feed's lease holder may lack."""
         if self._replica is None or server_name is None:
             return True
         lease_id = sha256(item_id + server_name.encode()).digest()
         self._replica.acquire_lease(lease_id, now_s := self._get_time_s(), is_working)
-        return not self._replica.leases.is_leased_to_peer(lease_id, now_s)  # An SOS awaits no rival claim.
+        # An SOS skips the contention period.
+        return not self._replica.leases.is_leased_to_peer(lease_id, now_s)
 
     def _is_starting(self, replica: ArbitratingReplica) -> bool:
         """A slow peer is awaited only once, because a flapping uplink would renew that wait without end."""
@@ -98,7 +99,7 @@ class MemberPositions:
         )
 
     def count_private_senders(self) -> int | None:
-        """Return how many senders have lately reported to this coordinator alone, which no feed forwards."""
+        """Return how many senders have recently reported only to this coordinator. No feed forwards them."""
         context = self._context
         oldest_s = context.clock.get_steady_s() - _PRIVATE_REPORT_AGE_S_MAX
         with suppress(StorageError):

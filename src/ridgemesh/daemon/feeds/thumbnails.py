@@ -1,4 +1,4 @@
-"""Reduces a photo to what the radio can carry."""
+"""Downscales a photo to a size that the radio can carry."""
 
 import warnings
 from io import BytesIO
@@ -14,7 +14,7 @@ _QUALITY = 25
 
 
 def reduce_photo(data: bytes) -> bytes:
-    """Return the largest WebP of at most `PHOTO_BYTES_MAX`, upright and with only the pixels of `data`."""
+    """Return the largest WebP of at most `PHOTO_BYTES_MAX`, upright and without the metadata of `data`."""
     try:
         with warnings.catch_warnings(action="error", category=Image.DecompressionBombWarning):
             original = Image.open(BytesIO(data), formats=_FORMATS)

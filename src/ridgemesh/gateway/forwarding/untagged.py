@@ -106,7 +106,7 @@ class UntaggedAirtime:
     def has_retry_allowance(self, packet: Packet, now_s: float) -> bool:
         """Return whether a stranger's suspected retry leaves enough of the burst for another message.
 
-        Short texts have only a few sizes, so one of them passes whenever it leaves room for one more.
+        Short texts have only a few sizes, so one of them passes whenever it leaves quota for one more.
         """
         limit, cost_s = TrafficClass.DATA.value.limit, self._compute_cost_s(packet)
         reserve_s = cost_s if cost_s <= limit.burst_s / 4 else limit.burst_s / 2
@@ -177,6 +177,6 @@ def _list_answered_classes(packet: Packet, whitelist: Whitelist) -> list[Traffic
             classes = [TrafficClass.ACCEPTED_LINK_AFTER_CONTACT, TrafficClass.REQUESTED]
             link = whitelist.find_link(payload.link_prefix, packet.source)
             if isinstance(payload, LinkProof) and link and not link[1].is_initiator:
-                classes.append(TrafficClass.DATA_AFTER_CONTACT)  # The request for this link was no junk.
+                classes.append(TrafficClass.DATA_AFTER_CONTACT)  # This link's request was not spam.
             return classes
     return [TrafficClass.DATA_AFTER_CONTACT] if packet.kind is PacketKind.OUTSIDER_PROOF else []

@@ -1,4 +1,4 @@
-"""Two slots on flash for sealed checkpoints. A new one is written beside the newest, and never over it."""
+"""Two flash slots for sealed checkpoints. A write never overwrites the newest complete checkpoint."""
 
 import struct
 
@@ -11,7 +11,7 @@ _HEADER_BYTES = _HEADER.size + CHECKSUM_BYTES
 
 
 class CheckpointSlots:
-    """Uses the first two times `slot_bytes` of `flash`. Every method may raise `StorageError`."""
+    """Uses the first `2 * slot_bytes` of `flash`. Every method may raise `StorageError`."""
 
     __slots__ = ("_flash", "_incoming_bytes", "_incoming_id", "_slot_bytes", "_write_count", "label")
 
@@ -33,7 +33,7 @@ class CheckpointSlots:
         return self._flash.read(start, size_bytes) if size_bytes > 0 else b""
 
     def write_chunk(self, label: CheckpointLabel, offset: int, chunk: bytes) -> int:
-        """Return the number of bytes of that checkpoint that have arrived. A chunk after a gap is ignored."""
+        """Return the number of bytes received of the checkpoint `label`. A chunk after a gap is ignored."""
         if label == self.label:
             return label.size_bytes
         if offset == 0 and label.checkpoint_id != self._incoming_id:
@@ -44,7 +44,7 @@ class CheckpointSlots:
         if offset == self._incoming_bytes and end <= label.size_bytes <= self.capacity_bytes:
             slot_offset = self._get_slot_offset(self._write_count + 1)
             self._incoming_id = 0  # After a failure, the writer starts again.
-            if offset == 0:  # Two torn headers could otherwise add up to a valid one for other data.
+            if offset == 0:  # Two torn headers could otherwise combine into a valid one for other data.
                 self._flash.write(slot_offset, bytes(_HEADER_BYTES))
             self._flash.write(slot_offset + _HEADER_BYTES + offset, chunk)
             if end == label.size_bytes:

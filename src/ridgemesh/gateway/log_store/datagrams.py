@@ -41,7 +41,7 @@ def decode_message(decoder: "msgpack.Decoder[_Message]", data: bytes) -> _Messag
 
 
 class MessageAssembler:
-    """For a coordinator. A gateway has no memory for fragments, so every request fits in one datagram."""
+    """Used by coordinators only. A gateway has no memory for fragments, so each request fits one datagram."""
 
     def __init__(self) -> None:
         self._fragments: OrderedDict[tuple[int, int, int], dict[int, bytes]] = OrderedDict()

@@ -1,6 +1,6 @@
-"""What coordinators and a gateway's store exchange. Each message is a MessagePack array with a tag.
+"""The messages between coordinators and a gateway's store. Each is a tagged MessagePack array.
 
-A response repeats the `request_id`, which is its requester's clock, and all else that is needed to apply it.
+A response echoes `request_id`, which is the requester's clock, and has all the context needed to apply it.
 """
 
 from typing import Annotated, NamedTuple
@@ -9,13 +9,13 @@ from msgspec import Meta, Struct
 
 Count = Annotated[int, Meta(ge=0, lt=2**62)]
 
-RESPONSE_BYTES_MAX = 16_384  # A gateway writes it at once, so it must fit in the socket's buffer.
+RESPONSE_BYTES_MAX = 16_384  # A gateway writes a response in one call, so it must fit the socket's buffer.
 RUN_COUNT_MAX = 9  # In a request, which must fit in one datagram.
 CHUNK_BYTES_MAX = 368
 
 
 class Run(NamedTuple):
-    """The entries of one stream from `first_sequence` up to, and without, `end_sequence`."""
+    """The entries of one stream in the half-open range from `first_sequence` to `end_sequence`."""
 
     stream_id: bytes
     first_sequence: Count
@@ -24,7 +24,7 @@ class Run(NamedTuple):
 
 class CheckpointLabel(NamedTuple):
     checkpoint_id: Count = 0  # Greater than that of any checkpoint that its author knew. 0 means none.
-    entry_count: Count = 0  # Of its author's whole log.
+    entry_count: Count = 0  # The size of the author's whole log.
     size_bytes: Count = 0
 
 
@@ -37,7 +37,7 @@ class Poll(LogMessage, tag=0):
 
     can_own: bool  # Whether the sender offers to prove messages for `command`.
     boot_id: Count  # The positions are valid only during this boot of the gateway.
-    held_position: Count  # The sender's disk has the entries of all parts before it.
+    held_position: Count  # The sender has saved the entries of all parts before this position.
     start_position: Count
     end_position: Count  # 0 means the end of the store.
 
@@ -55,7 +55,7 @@ class Summary(LogMessage, tag=1):
     start_position: Count
     end_position: Count
     runs: list[Run]
-    retained_percent: Count = 0  # Of the ring. It cannot be overwritten until a second coordinator has it.
+    retained_percent: Count = 0  # The share of the ring that is retained until a second coordinator has it.
 
 
 class Read(LogMessage, tag=2):
@@ -73,7 +73,7 @@ class Parts(LogMessage, tag=3):
     boot_id: Count
     start_position: Count
     end_position: Count
-    stream_ids: list[bytes]  # Each is a tenth of a part, and most parts share a few.
+    stream_ids: list[bytes]  # Deduplicated, since an id is a tenth of a part and most parts share one.
     parts: list[tuple[Count, bytes]]  # An index in `stream_ids`, and the rest of the part.
 
     def list_parts(self) -> list[bytes]:
@@ -103,7 +103,7 @@ class CheckpointChunk(LogMessage, tag=7):
 
 class CheckpointProgress(LogMessage, tag=8):
     checkpoint_id: Count
-    size_bytes: Count  # That have arrived without a gap.
+    size_bytes: Count  # The bytes received without a gap.
 
 
 StoreRequest = Poll | Read | Write | ReadCheckpoint | CheckpointChunk

@@ -1,4 +1,4 @@
-"""A sealed record as a gateway sees it: parts that each fit one datagram, and name the entries inside."""
+"""A sealed record as a gateway stores it: parts that each fit one datagram, with a plaintext entry range."""
 
 import struct
 from typing import NamedTuple

@@ -1,7 +1,7 @@
-"""An append-only ring of record parts on flash. Its memory does not depend on their number.
+"""An append-only ring of record parts on flash, in constant memory.
 
 A part's *position* is its offset in the sequence of all pages ever written. Its checksum covers that
-position, so neither a torn write nor a part from an earlier lap is ever read.
+position, so neither a torn write nor a part from before a wraparound is ever read.
 """
 
 import struct
@@ -74,7 +74,7 @@ class PartRing:
             yield from (item for item in reversed(self._read_page(page_number)) if start <= item[0] < end)
 
     def copy_pages(self, target: "PartRing") -> None:
-        """Fill the empty `target`, which may have fewer pages if it can omit only released ones."""
+        """Copy into the empty `target`. If that has fewer pages, only released pages may be omitted."""
         target.end_position, target.released_position = self.end_position, self.released_position
         if target.start_position > max(self.released_position, self.start_position):
             unreleased_bytes = self.end_position - self.released_position

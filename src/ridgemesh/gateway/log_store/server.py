@@ -1,4 +1,4 @@
-"""A gateway's end of the coordinators' requests about the incident log."""
+"""The gateway's side of the coordinators' requests for the incident log."""
 
 from contextlib import suppress
 from random import Random
@@ -28,7 +28,7 @@ class LogServer:
         """May raise `MalformedPacketError`."""
         request = parse_request(content)
         if isinstance(request, Read | ReadCheckpoint) and self._uplink.is_congested():
-            return  # The radio's packets go first, and the timeout halves the reader's window.
+            return  # Radio traffic has priority. The reader's timeout halves its window.
         is_owner = isinstance(request, Poll) and self.owners.record_poll(coordinator, request.can_own, now_s)
         with suppress(StorageError):
             response = self.store.answer_request(coordinator, request, is_owner)

@@ -1,4 +1,4 @@
-"""A gateway's store of sealed records, which it can neither read nor forge. None reaches the radio."""
+"""A gateway's store of sealed records, which it can neither decrypt nor forge. None is sent on the radio."""
 
 from contextlib import suppress
 
@@ -48,7 +48,7 @@ def _open_areas(flash: Flash) -> tuple[CheckpointSlots, PartRing]:
 
 
 def copy_store(source: Flash, target: Flash) -> None:
-    """Fill the empty `target`, which has another size. Raise `StorageError` if that would lose anything."""
+    """Copy `source` into the empty, resized `target`. Raise `StorageError` if that would lose data."""
     (slots, ring), (target_slots, target_ring) = _open_areas(source), _open_areas(target)
     size_bytes = slots.label.size_bytes
     if size_bytes and target_slots.write_chunk(slots.label, 0, slots.read_chunk(0, size_bytes)) < size_bytes:
@@ -57,7 +57,7 @@ def copy_store(source: Flash, target: Flash) -> None:
 
 
 class LogStore:
-    """Overwrites a part only after two coordinators have stated that their disks have its entries.
+    """Overwrites a part only after two coordinators have acknowledged its entries as saved.
 
     If `flash` cannot be read at the boot, each poll tries again.
     """
@@ -78,8 +78,8 @@ class LogStore:
     def __init__(self, flash: Flash, roster: Roster, boot_id: int) -> None:
         self.written_bytes = self.refused_count = 0
         self._flash, self._roster, self._boot_id = flash, roster, boot_id
-        self._holder = self._held_position = 0  # The coordinator that holds most.
-        self._has_failed = False  # The last write has.
+        self._holder = self._held_position = 0  # The coordinator with the highest acknowledged position.
+        self._has_failed = False  # Whether the last write failed.
         self._ring: PartRing | None = None
         self._slots: CheckpointSlots | None = None
         self._open_flash()
@@ -129,7 +129,7 @@ class LogStore:
             self._slots, self._ring = _open_areas(self._flash)
 
     def _record_holder(self, ring: PartRing, coordinator: int, position: int) -> None:
-        if self._roster.get_role(self._holder) is None:  # Nobody can fetch from a revoked coordinator.
+        if self._roster.get_role(self._holder) is None:  # A revoked coordinator is no source for a fetch.
             self._holder = self._held_position = 0
         if coordinator != self._holder:
             ring.released_position = max(ring.released_position, min(position, self._held_position))
@@ -145,7 +145,7 @@ class LogStore:
         start, end = 0, ring.end_position
         if poll.boot_id == self._boot_id:
             start, end = poll.start_position, min(poll.end_position or end, end)
-        # A coordinator that does not know this boot may have lost its disk since its last statement.
+        # A coordinator with an outdated `boot_id` may have lost its disk since its last acknowledgement.
         held_position = min(poll.held_position, ring.end_position) * (poll.boot_id == self._boot_id)
         self._record_holder(ring, coordinator, held_position)
         start = min(max(start, end - _SCANNED_BYTES_MAX), end)

@@ -18,7 +18,7 @@ from ridgemesh.gateway.whitelist.journal import (
     has_valid_checksum,
 )
 
-ANNOUNCES_END_OFFSET = 951_600  # Up to release 0.7.0, copies of SOS alerts followed.
+ANNOUNCES_END_OFFSET = 951_600  # Up to release 0.7.0, the flash had copies of SOS alerts from here.
 
 _PRESIGNED_TIME_S = 0  # A handheld's own announces count from 1, so each supersedes the presigned one.
 _SLOT = struct.Struct(">8sI?64s")  # address prefix, then a `StoredAnnounce`

@@ -469,7 +469,7 @@ class PathStateMachine:
             return
         self._cache.set_value(HandheldAttribute.INSTANCE, address, instance)
         stored = self._store.load_announce(handheld)
-        if stored and not stored.is_presigned:  # That shows no earlier boot.
+        if stored and not stored.is_presigned:  # A presigned announce implies no earlier boot.
             # Another copy of the device may have signed the same announce.
             is_same = stored.emission_time_s == announce.emission_time_s
             self._record_restart(address, instance if is_same else announce.emission_time_s, now_s)

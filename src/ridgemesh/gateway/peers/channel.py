@@ -18,7 +18,7 @@ from ridgemesh.gateway.peers.messages import MEMBER_KINDS, parse_delivery
 from ridgemesh.gateway.whitelist.hash_table import HashTable
 
 ORIGIN_COUNT_MAX = 33  # The default district has 31 other gateways and coordinators.
-BORROWED_WINDOW_COUNT_MAX = 300  # A region has 319.
+BORROWED_WINDOW_COUNT_MAX = 300  # A region has 319 peers.
 ADJACENT_COUNT_MAX = 16
 
 _CACHED_KEY_COUNT = 4  # Most messages are exchanged with two successors and two predecessors.

@@ -1,8 +1,8 @@
 """The sending side of a delivery, which gateways and coordinators share.
 
-A packet for a handheld goes to the gateway that last had it. If there is none, or that one does not answer,
-the packet itself is the query: every gateway gets it, and the one that serves the handheld accepts it.
-The sender never gives such a packet up before that *search*, even if it has no room for the copy.
+A packet for a handheld goes to the gateway that last served it. If there is none, or that one does not
+answer, the packet itself is the query: every gateway gets it, and the one that serves the handheld accepts
+it. The sender never drops such a packet before that *search*, even if it has no capacity to store a copy.
 """
 
 import math
@@ -23,7 +23,7 @@ _TIMEOUT_MAX_S = 12.0
 _HAND_OFF_ATTEMPT_COUNT = 2  # 4.5 s.
 _MESSAGE_ATTEMPT_COUNT = 4  # 22.5 s: it ends before its sender's retry, which would double the airtime.
 _ATTEMPT_COUNT_MAX = 9  # 82.5 s, which covers a gateway's restart.
-# Only this search follows gateways' pointers, which finds a handheld that two have conceded to each other.
+# Only this search follows gateways' forwarding pointers, which resolves a cycle of two pointers.
 _FORWARDED_SEARCH_INDEX = 2
 _OWNER_ATTEMPT_COUNT = 3  # Later attempts to reach `command` go to several coordinators.
 _COORDINATOR_PENDING_COUNT_MAX = 1024
@@ -44,7 +44,7 @@ class PendingDelivery:
 
 
 class DeliveryState(Protocol):
-    """The memory of a `Dispatcher`. It may forget serving gateways."""
+    """The storage of a `Dispatcher`. It may evict serving gateways."""
 
     def load_deliveries(self) -> list[PendingDelivery]: ...
 
@@ -248,7 +248,7 @@ class Dispatcher:
     def _select_coordinators(
         self, owners: OwnerTable, pending: PendingDelivery, now_s: float
     ) -> tuple[list[int], float]:
-        """Return the recipients of an attempt to reach `command`, and the least timeout for them."""
+        """Return the recipients of an attempt to reach `command`, and the minimum timeout."""
         everyone, packet = self._channel.roster.list_short_addresses(Role.COORDINATOR), pending.packet
         responsive, is_paced = owners.list_owners(now_s), len(everyone) > _UNPACED_COUNT_MAX
         if is_paced and (pending.attempt_count or not responsive):

@@ -27,11 +27,11 @@ _OBSERVATIONS_PER_MESSAGE = 64  # Keeps a message within the backbone's MTU.
 
 
 class DeliveryFlag(IntFlag):
-    COPY = 1  # Of an emergency for command. Its recipient shows it, and leaves the answer to the owner.
+    COPY = 1  # A copy of an emergency for `command`. The recipient shows it, and only the owner replies.
     ALTERNATIVE = 2  # One of several coordinators' replies to a message for command. They share one id.
     SEARCH = 4  # Every gateway gets it, so one that cannot deliver it sends no result.
     NO_FORWARDING = 8
-    EVICTED = 32  # The origin has no copy left, so a gateway that does not know the handheld searches.
+    EVICTED = 32  # The origin has evicted its copy, so a gateway that does not know the handheld searches.
 
 
 class Result(IntEnum):
@@ -49,7 +49,7 @@ class Delivery(NamedTuple):
     flags: int
     hop_count: int
     packet: Packet
-    record: bytes = b""  # Of the incident log. The gateway stores it before it transmits the packet.
+    record: bytes = b""  # An incident log record, which the gateway stores before it transmits the packet.
 
     def encode(self) -> bytes:
         flags = self.flags | _RECORD_FLAG if self.record else self.flags
@@ -62,7 +62,7 @@ class DeliveryResult(NamedTuple):
     delivery_id: int
     destination: int  # That of the packet.
     result: int
-    retry_delay_s: int = 0  # With BUSY: the radio has no room, so the sender keeps the packet for this long.
+    retry_delay_s: int = 0  # With BUSY: the radio queue is full, so the sender defers the packet this long.
 
     def encode(self) -> bytes:
         return _DELIVERY_RESULT.pack(*self)

@@ -1,7 +1,7 @@
 """Selects the one coordinator, the *owner*, to which a gateway forwards a handheld's packet for `command`.
 
-Every gateway keeps the same few coordinators among those that it has heard lately, because all rank them by
-the same hash. A handheld therefore keeps its owner when it moves, and few streams of the log are busy.
+All gateways rank the responsive coordinators by the same hash, and so select the same few. A handheld
+therefore keeps its owner when it moves, and few streams of the log are active.
 """
 
 import math
@@ -29,7 +29,7 @@ class _Owner:
     heard_at_s: float
     deadline_s: float = math.inf  # For the first result since the oldest unanswered packet was sent.
     timed_id: int = 0  # One delivery at a time measures the round trip, as in TCP.
-    timed_lead_s: float = math.inf  # `heard_at_s` minus the time at which it was sent, if there is one.
+    timed_lead_s: float = math.inf  # `heard_at_s` minus the send time of `timed_id`, or infinity.
     round_trip_s: float = 0.0  # Smoothed, or 0 until it is measured.
     deviation_s: float = 0.0
 
@@ -49,7 +49,7 @@ _get_values = attrgetter(*(field.name for field in fields(_Owner)))
 
 
 def compute_rank(*short_addresses: int) -> bytes:
-    """Return the rendezvous hash of `short_addresses`. The least one wins."""
+    """Return the rendezvous hash of `short_addresses`. The lowest hash wins."""
     return blake2s(b"".join(address.to_bytes(2) for address in short_addresses), digest_size=8).digest()
 
 
@@ -121,7 +121,7 @@ class OwnerTable:
         }
 
     def _store_owners(self, owners: dict[int, _Owner], now_s: float) -> list[int]:
-        """Return the addresses of those that fit."""
+        """Store the best `OWNER_COUNT_MAX` of `owners`, and return their addresses."""
         kept = list(owners.values())
         if len(kept) > OWNER_COUNT_MAX:
             kept.remove(max(kept, key=lambda o: (not _is_responsive(o, now_s), compute_rank(o.address))))

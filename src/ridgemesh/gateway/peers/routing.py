@@ -106,7 +106,7 @@ class DeliveryRouter:
         return Verdict.ADMITTED
 
     def send_custody_packet(self, packet: Packet, now_s: float, is_reply: bool = False) -> bool:
-        """A long radio queue refuses `packet` as it does a coordinator's, and a reply as it does a peer's."""
+        """Apply a coordinator's backlog limit to `packet`, or with `is_reply` that of a peer gateway."""
         entry = self._attachments.get_entry(packet.destination)
         if not (entry and entry.is_attached):
             self.dispatcher.send_packet(packet, now_s)
@@ -123,7 +123,7 @@ class DeliveryRouter:
             channel.send_message(member, MessageType.DELIVERY, delivery.encode(), now_s)
 
     def route_custody_packet(self, packet: Packet, now_s: float) -> None:
-        """Take a handheld's `packet` from the radio. Only a receipt may be for another node."""
+        """Route a handheld's `packet` from the radio. Only a receipt may be for another node."""
         own_address, role = self._channel.own_short_address, self._channel.roster.get_role(packet.destination)
         if (
             packet.kind is PacketKind.CUSTODY

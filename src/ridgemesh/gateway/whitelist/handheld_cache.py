@@ -16,8 +16,8 @@ _STOCK_ADDRESS_PREFIX = 7  # Of the keys that no `HandheldAttribute` uses.
 
 
 class HandheldAttribute(IntEnum):
-    INSTANCE = 0  # The instance id in the handheld's last first announce.
-    SERVING_GATEWAY = 1  # The other gateway that last had the handheld. The following are times.
+    INSTANCE = 0  # The instance id in the first announce of the handheld's last boot.
+    SERVING_GATEWAY = 1  # The other gateway that last served the handheld. The following are times.
     OBSERVATION = 2
     UNANSWERED_MESSAGE = 3  # The first one that was transmitted since the observation.
     OUTSIDER_CONTACT = 4

@@ -1,4 +1,4 @@
-"""The standing briefing: one pinned card. A change is broadcast, and a late joiner asks for its record."""
+"""The current briefing. A change is broadcast, and a member that joins later requests the record."""
 
 import re
 from typing import NamedTuple
@@ -18,7 +18,7 @@ from ridgemesh.messaging.versioned.core import VersionedRecord
 from ridgemesh.messaging.versioned.kinds import BriefingField, RecordKind
 
 BRIEFING_BYTES_MAX = 1000
-PART_BYTES_MAX = 140  # Compressed. A longer group message would be sent to each member separately.
+PART_BYTES_MAX = 140  # After compression. A longer group message would need a unicast to each member.
 
 _PHOTO_ID_PREFIX_BYTES = 4
 _PREFIX = "Briefing "
@@ -27,8 +27,8 @@ _MISSING_PART_TEXT = " [a part has not arrived yet] "
 
 
 class Briefing(NamedTuple):
-    number: int  # It rises with each change.
-    text: str  # Empty if there is none.
+    number: int  # Incremented by each change.
+    text: str  # Empty if no briefing exists.
     changed_at_s: float
     photo_id: bytes = b""
     has_photo: bool = False  # A broadcast omits the photo's id.
@@ -39,7 +39,7 @@ def read_briefing_record(context: MessagingContext) -> VersionedRecord:
 
 
 def read_briefing(context: MessagingContext) -> Briefing:
-    """A handheld shows the record, unless it has a broadcast with a higher number."""
+    """Return the stored record, or at a handheld a broadcast with a higher `number`."""
     record = read_briefing_record(context)
     number, photo_id = record.get_data(BriefingField.NUMBER), record.get_bytes(BriefingField.PHOTO)
     text = record.get_text(BriefingField.TEXT)
@@ -51,7 +51,10 @@ def read_briefing(context: MessagingContext) -> Briefing:
 
 
 def save_briefing(messenger: Messenger, text: str, photo_id: bytes | None, now_s: float) -> None:
-    """An empty `text` withdraws the briefing, and `photo_id` None keeps the photo. A repeat sends nothing."""
+    """Save and broadcast the briefing, unless it is unchanged.
+
+    An empty `text` withdraws the briefing, and `photo_id=None` keeps the current photo.
+    """
     context, text = messenger.context, text.strip()
     log, before = get_incident_log(context, "change the briefing"), read_briefing(context)
     if len(text.encode()) > BRIEFING_BYTES_MAX:
@@ -93,7 +96,7 @@ def request_briefing_photo(messenger: Messenger, card: Briefing, now_s: float) -
 
 
 def _create_photo_request(context: MessagingContext, card: Briefing) -> TypedPayload:
-    """A broadcast omits the photo's id. The request names the photo of the last record, if that is here."""
+    """Request the photo by `briefing.number`, with an id prefix of the previous photo if that is stored."""
     held_id = read_briefing_record(context).get_bytes(BriefingField.PHOTO)
     is_held = held_id and read_photo(context.store, held_id, COMMAND_RECIPIENT).data
     prefix = held_id[:_PHOTO_ID_PREFIX_BYTES] if is_held else b""
@@ -105,7 +108,7 @@ def _format_heading(number: int, index: int, count: int, has_photo: bool) -> str
 
 
 def _split_text(text: str, heading: str) -> list[str]:
-    """Return parts that each fit one broadcast after `heading`. They end between words where they can."""
+    """Split `text`, at word boundaries if possible, into parts that fit one broadcast with `heading`."""
     parts = [""]
     for word in re.findall(r"\S{1,16}|\s", text):
         longer = heading + parts[-1] + word

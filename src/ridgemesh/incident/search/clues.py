@@ -36,14 +36,14 @@ class Clue(NamedTuple):
     status: ClueStatus
     note: str
     photo_id: bytes
-    is_removed: bool  # From the map. It keeps its number and its line in the log.
+    is_removed: bool  # Removed from the map. The clue keeps its number and its log line.
 
 
 def list_clues(store: MessageStore, own_address: bytes, time_s: float) -> list[Clue]:
-    """Return the clues by number, counted from the last incident that was opened before Unix time `time_s`.
+    """Return the clues of the last incident opened before Unix time `time_s`, sorted by number.
 
-    Coordinators agree on when a message to `command` was saved, and so on the numbers. The first change of a
-    clue fixes its number and all lower ones, so that the clues of a rejoining partition get later ones.
+    Numbers follow `saved_at_s`, on which coordinators agree. The first change of a clue freezes its number
+    and all lower ones, so that clues merged after a partition get higher numbers.
     """
     starts_s = [incident.opened_at_s for incident in list_incidents(store)]
     start_s = max((s for s in starts_s if s <= time_s), default=0)
@@ -95,7 +95,7 @@ def get_clue(context: MessagingContext, marker_id: bytes) -> Clue:
 
 
 def change_clue(context: MessagingContext, clue: Clue, status: ClueStatus | None, note: str | None) -> None:
-    """None keeps a field."""
+    """Set `status` and `note`. A value of None leaves that field unchanged."""
     log, groups = get_incident_log(context, "change the clue log"), []
     for other in (other for other in list_current_clues(context) if other.number <= clue.number):
         data: dict[int, Data] = {ClueField.NUMBER: other.number}
@@ -109,7 +109,7 @@ def change_clue(context: MessagingContext, clue: Clue, status: ClueStatus | None
 
 
 def attach_photo(messenger: Messenger, clue: Clue, photo_id: bytes, now_s: float) -> None:
-    """A handheld tells `command` only the photo's id."""
+    """Link `photo_id` to `clue`. A handheld sends only the id to `command`."""
     context = messenger.context
     record = read_record(context.store, RecordKind.CLUE, clue.report.marker_id)
     change = write_fields(context, record, {ClueField.PHOTO: photo_id})

@@ -18,26 +18,26 @@ from ridgemesh.incident.track_index import UNITS_PER_DEGREE
 from ridgemesh.messaging.track_lines import GAP_S, HOUR_S, TrackChunk
 
 SAMPLE_COUNT = 4000
-SWEEP_SPEED_MAX_M_PER_S = 3.0  # Nobody searches from a faster vehicle or an aircraft.
+SWEEP_SPEED_MAX_M_PER_S = 3.0  # Faster movement is a vehicle or an aircraft, and sweeps nothing.
 
 _CANDIDATE_COUNT_MAX = 500_000
 _BAND_HEIGHT_M = 50
-_BAND_WIDTH_M = 2**22  # More than any shape.
+_BAND_WIDTH_M = 2**22  # Exceeds the width of any shape.
 _CHUNK_COUNT_PER_STEP = 20
-# The multiples of these fill a square evenly, and align with no pattern of parallel tracks.
+# A low-discrepancy sequence: its multiples fill a square evenly and do not align with parallel tracks.
 _SAMPLE_STEPS = np.array([0.7548776662466927, 0.5698402909980532])
 
 
 class SegmentCoverage(NamedTuple):
     swept_share: float
     area_m2: float
-    length_m: float  # Of a line, and 0 for an area.
+    length_m: float  # 0 for an area.
 
 
 class _Segment:
     def __init__(self, shape: Shape) -> None:
         self.definition = shape.geometry, shape.width_m
-        self.version = 0  # Of the last chunk that it has read.
+        self.version = 0  # The version of the last chunk added.
         figure, self._plane = project_geometry(shape.geometry)
         self._radius_m = shape.width_m / 2
         self._size = figure.area, figure.length * (shape.geometry.dimension is Dimension.LINE)
@@ -58,7 +58,7 @@ class _Segment:
             lengths_m <= SWEEP_SPEED_MAX_M_PER_S * np.maximum(intervals_s, 5)
         )
         is_swept &= (lengths_m > 0) & (rows[:-1, 0] < HOUR_S)
-        is_swept[np.cumsum(fix_counts)[:-1] - 1] = False  # From one chunk to the next.
+        is_swept[np.cumsum(fix_counts)[:-1] - 1] = False  # Exclude steps across a chunk boundary.
         indexes, step_indexes = self._list_candidates(points, is_swept)
         # With complex coordinates, the real part of the quotient is the projection on the step.
         path = _convert_to_complex(points)
@@ -89,12 +89,12 @@ class _Segment:
 
 
 class CoverageMeter:
-    """It uses no store, so it may run in a thread."""
+    """Computes coverage incrementally. It does not access the store, so it may run in a thread."""
 
     def __init__(self) -> None:
         self._segments: dict[str, _Segment] = {}
         self._bounds = np.empty((0, 4), np.intc)
-        self._versions = np.empty(0, int)  # Of the chunks whose `_bounds` are known, in ascending order.
+        self._versions = np.empty(0, int)  # The chunk versions in `_bounds`, in ascending order.
 
     def measure_segments(
         self,
@@ -103,9 +103,10 @@ class CoverageMeter:
         since_s: float,
         must_stop: Callable[[], bool],
     ) -> dict[str, SegmentCoverage]:
-        """Return the result of each of `shapes` that has read all `chunks`, which are in order of version.
+        """Return the coverage of each of `shapes` that was completed before `must_stop()`.
 
-        The period starts with the whole hour that contains `since_s`. A further call continues the others.
+        `chunks` are sorted by version. The period starts with the hour that contains `since_s`. The next call
+        resumes the incomplete shapes.
         """
         self._segments = {s.name: self._segments[s.name] for s in shapes if s.name in self._segments}
         bounds, results = self._list_bounds(chunks), {}
@@ -135,7 +136,7 @@ class CoverageMeter:
         return True
 
     def _list_bounds(self, chunks: Sequence[TrackChunk]) -> Any:
-        """Return four rows: each chunk's least latitude and longitude, and its greatest."""
+        """Return four rows: each chunk's minimum latitude and longitude, and its maximum ones."""
         versions = np.array([chunk.version for chunk in chunks], int)
         parts = [self._bounds[np.isin(self._versions, versions)]]
         for start in range(len(parts[0]), len(chunks), 1000):

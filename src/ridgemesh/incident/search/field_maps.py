@@ -1,4 +1,4 @@
-"""Which shapes each handheld needs, and the messages that give it the values that it lacks."""
+"""Selects the shapes that each handheld needs, and sends it the missing field values."""
 
 from collections import defaultdict
 from collections.abc import Iterable, Iterator
@@ -19,13 +19,13 @@ from ridgemesh.messaging.versioned.notices import list_records
 RECORDS_EXPIRY_S = 24 * 3600
 
 _BROADCAST_TIME_S = 60
-_MESSAGE_BYTES_MAX = 400  # One window of fragments. A longer record has a message of its own.
+_MESSAGE_BYTES_MAX = 400  # One window of fragments. A longer record is sent in a separate message.
 
 _HeldRecords = dict[tuple[bytes, bytes], VersionedRecord]  # By holder and key.
 
 
 def get_team_name(member: Member) -> str:
-    """A handheld without a team is one by itself."""
+    """Return the team of `member`, or its call sign if it has no team."""
     return member.team or member.call_sign
 
 
@@ -34,7 +34,7 @@ def list_handhelds(context: MessagingContext) -> list[Member]:
 
 
 def list_visible_shapes(context: MessagingContext) -> list[Shape]:
-    """A handheld may still hold the shapes of an earlier team, which nobody keeps current."""
+    """Return the shapes to display. A handheld omits the stale shapes of its earlier teams."""
     shapes = list_shapes(context.store)
     if context.incident_log or not shapes:
         return shapes
@@ -43,7 +43,7 @@ def list_visible_shapes(context: MessagingContext) -> list[Shape]:
 
 
 class FieldMaps:
-    """A coordinator's shapes, beside what each handheld has proven and what is on its way."""
+    """A coordinator's shapes, compared with each handheld's proven and pending records."""
 
     def __init__(self, context: MessagingContext) -> None:
         self._records = read_records(context.store, RecordKind.SHAPE)
@@ -80,11 +80,11 @@ class FieldMaps:
         return statuses
 
     def list_needed_records(self, member: Member) -> list[VersionedRecord]:
-        """Return all that `member` needs, as if it had nothing."""
+        """Return every record that `member` needs, including those that it already has."""
         return [self._records[key] for key in sorted(self._list_needed_keys(member) | self._common_keys)]
 
     def send_updates(self, messenger: Messenger, now_s: float) -> None:
-        """Send each handheld the values that it lacks. Its own outlines go first, without their notes."""
+        """Send each handheld its missing values, starting with its team's shapes without their notes."""
         updates, delayed_members = (
             {member: self._list_updates(member) for member in self._members},
             set[Member](),
@@ -122,7 +122,7 @@ class FieldMaps:
     def _subtract_held(
         self, member: Member, key: bytes, held: _HeldRecords, is_needed: bool
     ) -> VersionedRecord:
-        """A member that no longer needs a shape is told only what hides it."""
+        """Return the fields missing from `held`. Unless `is_needed`, only those that hide the shape."""
         record = self._records[key]
         known = held.get((member.address, key), VersionedRecord(record.kind, key))
         fields = {
@@ -141,7 +141,7 @@ class FieldMaps:
 def send_records(
     messenger: Messenger, recipient: bytes, records: Iterable[VersionedRecord], now_s: float
 ) -> None:
-    """Send `records` as `command`, in few messages."""
+    """Send `records` from `command`, batched into messages of up to `_MESSAGE_BYTES_MAX`."""
     for data in _generate_payloads(records):
         payload = TypedPayload(PayloadType.RECORDS, data)
         messenger.send_message(recipient, payload, now_s, expiry_s=RECORDS_EXPIRY_S, is_private=False)

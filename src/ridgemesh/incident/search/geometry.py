@@ -24,7 +24,7 @@ class Dimension(IntEnum):
 class Geometry(NamedTuple):
     """A part is a point, a line, or an outer ring and its holes. A ring does not repeat its first vertex.
 
-    No part of the original outline is further than `error_m` from this one.
+    `error_m` bounds the distance from the original outline.
     """
 
     dimension: Dimension
@@ -59,7 +59,7 @@ def get_grid_units(dimension: int) -> int:
 
 
 def snap_vertex(vertex: Vertex, dimension: int) -> Vertex:
-    """The result is within 5 m, or for a point within 1 m."""
+    """Round `vertex` to the grid. The error is at most 5 m, or 1 m for a point."""
     units = get_grid_units(dimension)
     lon, lat = (round(value * UNITS_PER_DEGREE / units) * units / UNITS_PER_DEGREE for value in vertex)
     return lon, lat

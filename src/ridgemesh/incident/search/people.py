@@ -1,4 +1,4 @@
-"""The person who carries each handheld, and whether that person is still out."""
+"""The person assigned to each handheld, and that person's status."""
 
 from collections.abc import Iterator, Sequence
 from enum import StrEnum
@@ -46,7 +46,7 @@ class Person(NamedTuple):
     status: PersonStatus
     changed_at_s: float
     is_self_reported: bool = False
-    earlier_roll_call_id: bytes = b""  # The radio's answer to it was not this person's in this stay.
+    earlier_roll_call_id: bytes = b""  # Answers to this roll call precede the person's sign-in.
 
     @property
     def is_out(self) -> bool:
@@ -54,7 +54,7 @@ class Person(NamedTuple):
 
 
 def read_people(store: MessageStore) -> dict[bytes, Person]:
-    """Return each person by the address of the handheld. At a handheld, its own is under `OWN_KEY`."""
+    """Return each person by handheld address. A handheld stores its own person under `OWN_KEY`."""
     records, held = read_records(store, RecordKind.PERSON), read_held_records(store, RecordKind.PERSON)
     people = {}
     for address in {*records, *(holder for holder, key in held if key == OWN_KEY)}:
@@ -79,7 +79,7 @@ def change_people(
     name: str | None = None,
     contact: str | None = None,
 ) -> None:
-    """None keeps a field. A handheld that nobody has needs a `name`, and is then signed in by default."""
+    """Set the fields that are not None. A vacant handheld requires `name`, and defaults to `SIGNED_IN`."""
     log, people = get_incident_log(context, "sign people in and out"), read_people(context.store)
     if len(addresses) != 1 and (name, contact) != (None, None):
         raise InputError(f"a name or contact is for one handheld, but {len(addresses)} are given")
@@ -107,7 +107,7 @@ def change_people(
 
 
 def report_own_status(messenger: Messenger, status: PersonStatus, now_s: float) -> OutboxMessage:
-    """Tell `command` that this handheld's person is out or returning. Only a coordinator ends that."""
+    """Send `status`, one of `FIELD_STATUSES`, to `command`. Only a coordinator can set another status."""
     context = messenger.context
     if context.incident_log or status not in FIELD_STATUSES:
         raise InputError(f"only a handheld reports its own status, and only as {' or '.join(FIELD_STATUSES)}")
@@ -151,7 +151,7 @@ def _apply_change(
 
 
 def _get_handheld(context: MessagingContext, address: bytes) -> Member:
-    """A revoked handheld counts, because its person must still be signed out."""
+    """Return the handheld at `address`, even if revoked, because its person must still be signed out."""
     member = context.roster.find_record(address) if context.roster else None
     if member is None or member.role is not Role.HANDHELD:
         raise InputError(
@@ -161,7 +161,7 @@ def _get_handheld(context: MessagingContext, address: bytes) -> Member:
 
 
 def _merge_statuses(record: VersionedRecord, held: VersionedRecord | None) -> VersionedRecord:
-    """Add the statuses that the handheld has reported. It can supersede no coordinator's value."""
+    """Merge the self-reported statuses in `held`. They cannot supersede a coordinator's value."""
     reported = (
         Value(
             tuple(entry for entry in value.version if entry[0].startswith(record.key[:AUTHOR_PREFIX_BYTES])),
@@ -179,6 +179,6 @@ def _encode_status(status: PersonStatus, utc_s: float) -> int:
 
 
 def _parse_status(value: Value) -> tuple[PersonStatus, float]:
-    """A status that this release does not know counts as deployed."""
+    """Return the status and its Unix time. An unknown status is read as `DEPLOYED`."""
     time_s, index = divmod(value.data if isinstance(value.data, int) else -1, _STATUS_COUNT_MAX)
     return dict(enumerate(PersonStatus)).get(index, PersonStatus.DEPLOYED), min(max(time_s, 0), 2**33)

@@ -1,6 +1,6 @@
-"""Photos of at most `PHOTO_BYTES_MAX`. A record names one by its id, and it is sent only on request.
+"""Photos of at most `PHOTO_BYTES_MAX`. A record refers to a photo by id, and the data is sent on request.
 
-Each part is a bulk message of its own, so a transfer continues after a restart of either end.
+Each part is a separate bulk message, so a transfer resumes after a restart of either endpoint.
 """
 
 from hashlib import sha256
@@ -29,9 +29,9 @@ _PART_COUNT_MAX = PHOTO_BYTES_MAX // _PART_BYTES
 
 
 class PhotoProgress(NamedTuple):
-    data: bytes | None  # None until it is complete.
-    parts: dict[int, bytes]  # The received ones, by index.
-    part_count: int  # 0 until the first has arrived.
+    data: bytes | None  # None until all parts are received.
+    parts: dict[int, bytes]  # The received parts, by index.
+    part_count: int  # 0 until the first part is received.
     is_requested: bool
 
 
@@ -40,7 +40,7 @@ def compute_photo_id(data: bytes) -> bytes:
 
 
 def save_photo(context: MessagingContext, data: bytes) -> bytes:
-    """Save the reduced photo, and return its id. Any coordinator can send another's."""
+    """Save the downscaled photo `data`, and return its id. Coordinators replicate it through the log."""
     record = VersionedRecord(RecordKind.PHOTO, compute_photo_id(data), {0: create_constant(data)})
     if context.incident_log:
         log_records(get_incident_log(context, "log a photo"), [[record]])
@@ -50,7 +50,7 @@ def save_photo(context: MessagingContext, data: bytes) -> bytes:
 
 
 def read_photo(store: MessageStore, photo_id: bytes, holder: bytes) -> PhotoProgress:
-    """Only the parts from `holder` count, and only if together they have the hash `photo_id`."""
+    """Return the stored photo, or the parts from `holder`, whose concatenation must hash to `photo_id`."""
     if data := read_record(store, RecordKind.PHOTO, photo_id).get_bytes(0):
         return PhotoProgress(data, {}, 0, False)
     parts, part_count = {}, 0
@@ -90,7 +90,7 @@ def answer_photo_request(messenger: Messenger, requester: bytes, request: bytes,
 
 
 def send_once(messenger: Messenger, recipient: bytes, payload: TypedPayload, now_s: float) -> OutboxMessage:
-    """Send `payload` to or as `command`, or return the pending message that already has it."""
+    """Send `payload` to or from `command`, unless a pending message already has it. Return the message."""
     for message in list_pending_payloads(messenger.store, payload.payload_type):
         if (message.recipient, message.content) == (recipient, payload):
             return message

@@ -14,7 +14,7 @@ EXTENT_DEGREES_MAX = 5
 
 _GRID_ERROR_M = 5
 _CLOSING_DISTANCE_M_MAX = 1
-# By error in meters. The first that leaves no more vertices is used.
+# Vertex limits by tolerance in meters. The smallest tolerance that meets its limit is used.
 _VERTEX_COUNTS_MAX = {5: 40, 10: 250, 20: 250, 50: 250}
 _EQUATOR_RADIUS_M = 6_378_137
 _ECCENTRICITY_SQUARED = 0.00669438
@@ -39,14 +39,14 @@ class LocalPlane:
 
 
 def project_geometry(geometry: Geometry) -> tuple[Any, LocalPlane]:
-    """Return a valid shapely figure in meters. Rounding can have made an outline touch itself."""
+    """Return a valid shapely figure in meters. Rounding may have made an outline self-intersect."""
     figure = shapely.geometry.shape(geometry.format_geojson())
     plane = LocalPlane(figure)
     return shapely.make_valid(shapely.transform(figure, plane.project_points)), plane
 
 
 def simplify_geojson(geojson: object) -> Geometry:
-    """Return the GeoJSON geometry with few vertices, or raise `InputError`. A closed line is an area."""
+    """Return the simplified GeoJSON geometry, or raise `InputError`. A closed line becomes an area."""
     figure = _parse_figure(geojson)
     plane = LocalPlane(figure)
     figure = shapely.transform(figure, plane.project_points)
@@ -100,7 +100,7 @@ def _parse_figure(geojson: Any) -> Any:
 
 
 def _drop_altitudes(value: Any) -> Any:
-    """CalTopo writes an altitude and a time after the coordinates, and shapely reads only three numbers."""
+    """Truncate each position to two values. CalTopo writes four, and shapely accepts at most three."""
     if isinstance(value, dict):
         return {key: _drop_altitudes(item) for key, item in value.items()}
     if not isinstance(value, list | tuple):

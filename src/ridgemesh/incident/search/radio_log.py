@@ -1,4 +1,4 @@
-"""Voice traffic, and each change of a person's status or a shape's team. A line never changes."""
+"""Immutable log lines for voice traffic, and for each change of a person's status or a shape's team."""
 
 from collections.abc import Iterator
 from contextlib import suppress
@@ -27,7 +27,7 @@ _TIME_S_MAX = 2**33
 class LogLine(NamedTuple):
     """For a status, `kind` is that status, `sender` a call sign, `recipient` a name and `text` a contact.
 
-    For a shape, `sender` is its name, `text` its description, and `team` is empty if it has lost its team.
+    For a shape, `sender` is its name, `text` its description, and `team` is empty if it was unassigned.
     """
 
     time_s: float

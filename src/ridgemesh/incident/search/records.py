@@ -1,4 +1,4 @@
-"""How a coordinator writes records that no message carries, and what users may type into them."""
+"""Writes versioned records directly to the incident log, and validates their text fields."""
 
 import math
 from collections.abc import Iterable, Mapping

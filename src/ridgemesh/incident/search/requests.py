@@ -1,4 +1,4 @@
-"""A handheld's request for the current picture, and the answers to that and to a photo's request."""
+"""A handheld's request for the current search state, and the responses to update and photo requests."""
 
 from hashlib import sha256
 
@@ -14,13 +14,13 @@ from ridgemesh.messaging.versioned.codec import encode_records
 from ridgemesh.messaging.versioned.core import VersionedRecord
 from ridgemesh.messaging.versioned.kinds import BriefingField, RecordKind
 
-_PENDING_COUNT_MAX = 20  # Bounds what the requests of one handheld can cost.
+_PENDING_COUNT_MAX = 20  # Limits the pending responses to one handheld.
 _DIGEST_BYTES = 3
 _DIGEST_COUNT_MAX = 40
 
 
 def request_update(messenger: Messenger, now_s: float) -> OutboxMessage:
-    """The request has a digest of each record that this handheld holds, so that the answer can omit it."""
+    """Request an update, with a digest of each stored record so that the response can omit it."""
     context = messenger.context
     shapes = sorted(read_records(context.store, RecordKind.SHAPE).values(), key=lambda r: -r.get_sequence())
     records = [read_briefing_record(context), *shapes[:_DIGEST_COUNT_MAX]]
@@ -29,7 +29,7 @@ def request_update(messenger: Messenger, now_s: float) -> OutboxMessage:
 
 
 def answer_request(messenger: Messenger, requester: bytes, payload: TypedPayload, now_s: float) -> None:
-    """Call it for a new message between a handheld and `command`, at the node that has saved it first."""
+    """Respond to a new request between a handheld and `command`, at the node that saved it first."""
     context = messenger.context
     if payload.payload_type == PayloadType.BLOB_REQUEST:
         request = payload.data

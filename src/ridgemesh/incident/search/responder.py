@@ -1,4 +1,4 @@
-"""Finds the requests that this node must answer: those that it was the first to save."""
+"""Responds to the update and photo requests that this node was the first to save."""
 
 import math
 from contextlib import suppress
@@ -9,7 +9,7 @@ from ridgemesh.messaging.model import PayloadType, TypedPayload
 from ridgemesh.messaging.store.payloads import list_direct_payloads
 
 _REQUEST_TYPES = PayloadType.UPDATE_REQUEST, PayloadType.BLOB_REQUEST
-_RESTART_AGE_S_MAX = 300  # A request this recent may have been saved and not answered.
+_RESTART_AGE_S_MAX = 300  # After a restart, a request up to this age may be saved but unanswered.
 _RETRY_DELAY_S = 30
 
 
@@ -24,7 +24,7 @@ class RequestResponder:
                 self.timer_s = now_s
 
     def inspect_events(self, now_s: float) -> None:
-        """Call it after the commit of a reception."""
+        """Schedule a response if the last event is a request. Call it after the reception's commit."""
         for event in self._messenger.context.events[-1:]:
             if (
                 isinstance(content := event.message.content, TypedPayload)
@@ -35,7 +35,7 @@ class RequestResponder:
     def handle_timer(self, now_s: float) -> None:
         if now_s < self.timer_s:
             return
-        from ridgemesh.incident.search.requests import answer_request  # Most nodes never need it.
+        from ridgemesh.incident.search.requests import answer_request  # Lazy, to save memory.
 
         self.timer_s, store = now_s + _RETRY_DELAY_S, self._messenger.store
         with suppress(StorageError):

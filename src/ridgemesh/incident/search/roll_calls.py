@@ -19,7 +19,7 @@ from ridgemesh.messaging.store.conversations import dismiss_urgent_message
 from ridgemesh.messaging.store.groups import find_own_answer
 
 ROLL_CALL_EXPIRY_S = 3600
-PRESENT_DELAY_S = 0  # Of the answer.
+PRESENT_DELAY_S = 0  # The `arrival_delay_s` that encodes the answer "present".
 
 
 def start_roll_call(messenger: Messenger, idempotency_key: str | None, now_s: float) -> None:

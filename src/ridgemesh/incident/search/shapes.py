@@ -1,4 +1,4 @@
-"""Segments and other shapes on the map. Each is a record, under its name."""
+"""Segments and other shapes on the map. Each is a versioned record keyed by its name."""
 
 import unicodedata
 from collections.abc import Sequence
@@ -34,7 +34,7 @@ class ShapeKind(StrEnum):
     REFERENCE = "reference"
 
 
-COMMON_KINDS = ShapeKind.HAZARD, ShapeKind.LAST_SEEN  # Every team that has a shape gets these too.
+COMMON_KINDS = ShapeKind.HAZARD, ShapeKind.LAST_SEEN  # Sent to every team that has an assigned shape.
 
 
 class Shape(NamedTuple):
@@ -42,8 +42,8 @@ class Shape(NamedTuple):
     kind: ShapeKind
     geometry: Geometry
     team: str = ""
-    width_m: int = WIDTH_M_DEFAULT  # The strip that one searcher sweeps.
-    concurrent_teams: tuple[str, ...] = ()  # Another coordinator assigned it to these, unaware of `team`.
+    width_m: int = WIDTH_M_DEFAULT  # The sweep width of one searcher.
+    concurrent_teams: tuple[str, ...] = ()  # Concurrent assignments that `team` has superseded.
     note: str = ""  # Instructions for the team.
 
     @property
@@ -79,7 +79,7 @@ def list_shapes(store: MessageStore) -> list[Shape]:
 
 
 def resolve_shape(store: MessageStore, name: str) -> Shape:
-    """A name matches in any letter case."""
+    """Return the shape named `name`, ignoring case."""
     shapes = [shape for shape in list_shapes(store) if fold_name(shape.name) == fold_name(name)]
     if not shapes:
         raise NotFoundError(f"no shape has the name {name!r:.80}")
@@ -87,7 +87,7 @@ def resolve_shape(store: MessageStore, name: str) -> Shape:
 
 
 def add_shapes(context: MessagingContext, shapes: Sequence[Shape], should_replace: bool) -> list[Shape]:
-    """Save all of `shapes` or none, and return them. A replaced outline keeps its team, kind and width."""
+    """Save `shapes` atomically, and return them. A replaced shape keeps its team, kind and width."""
     log = get_incident_log(context, "change the map")
     existing = {fold_name(shape.name): shape for shape in list_shapes(context.store)}
     named = [s._replace(name=clean_line("name", s.name, NAME_LENGTH_MAX, may_be_empty=False)) for s in shapes]
@@ -113,7 +113,7 @@ def change_shape(
     width_m: int | None,
     note: str | None = None,
 ) -> None:
-    """None keeps a field. An empty `team` ends the assignment."""
+    """Set the fields that are not None. An empty `team` ends the assignment."""
     log = get_incident_log(context, "change the map")
     changed = shape._replace(
         team=shape.team if team is None else team,
@@ -146,7 +146,7 @@ def fold_name(name: str) -> str:
 
 
 def _list_data(shape: Shape) -> dict[int, Data]:
-    """A default is nil, so that it takes no bytes until it has been changed."""
+    """Return the field values. A default is encoded as None, so that it takes no bytes."""
     return {
         ShapeField.GEOMETRY: encode_geometry(shape.geometry),
         ShapeField.TEAM: shape.team or None,
@@ -157,7 +157,7 @@ def _list_data(shape: Shape) -> dict[int, Data]:
 
 
 def _list_assignment_lines(context: MessagingContext, old: Shape, new: Shape) -> list[VersionedRecord]:
-    """A shape's record has only its present team, so the forms of an earlier period need a log line."""
+    """Return a log line if the assignment has changed. The shape's record keeps no history."""
     text = new.format_description()
     if old.team == new.team and not (new.team and text != old.format_description()):
         return []

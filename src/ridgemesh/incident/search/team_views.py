@@ -1,4 +1,4 @@
-"""What `command` knows and a searcher asks for: the teammates' positions, and the markers nearby."""
+"""The response to a searcher's update request: the teammates' positions and the nearest markers."""
 
 import math
 from collections.abc import Iterator
@@ -33,7 +33,7 @@ class TeamView(NamedTuple):
 
 
 def create_view_record(context: MessagingContext, member: Member) -> VersionedRecord:
-    """Coordinates are relative to the member's own position, and times to the present, to save bytes."""
+    """Encode the view of `member`. Coordinates and times are deltas from its position and the present."""
     utc_s = int(context.get_utc_s())
     fixes = {fix.position.address: fix.position for fix in list_feed_fixes(context.store, 0, True)}
     teammates = [

@@ -1,4 +1,4 @@
-"""Decides which coordinator does a shared task, and how long a peer's outcome of a message may take."""
+"""Elects the coordinator for each shared task, and bounds the delay of a peer's message outcome."""
 
 import math
 from collections.abc import Callable, Mapping
@@ -16,7 +16,7 @@ from ridgemesh.messaging.store.deferred_sync import DeferredSync
 # After a storage failure. A full disk fails again within this time, at a fetch or at the clock's checkpoint.
 _LEASE_HOLD_DOWN_S = 90.0
 _PAUSE_S_MIN = 10.0  # A timer that is this late means that the process was stopped.
-_FIRST_REPLY_TIME_S_MAX = 32.0  # Of a peer with a round trip of 10 s.
+_FIRST_REPLY_TIME_S_MAX = 32.0  # Allows for a peer with a round trip of 10 s.
 _CLAIM_DECODER = msgpack.Decoder(LeaseClaim | LeaseClock)
 
 
@@ -46,7 +46,7 @@ class ArbitratingReplica(StreamReplica):
         self._send_claim = send_claim
         self._shared_outbox = messenger.get_shared_outbox()
         self._shared_outbox.record_handover(now_s)
-        self._submitted_bytes = self._log.submitted_bytes  # At the last claim of the own messages.
+        self._submitted_bytes = self._log.submitted_bytes  # At the last claim of this node's outbox.
         self._checked_at_s = now_s
         self._rejoin_at_s = math.inf  # Finite after a pause, while datagrams may be hours old.
         self._read_until_s = -math.inf  # After a shorter pause, in which an outcome may have arrived.
@@ -99,7 +99,8 @@ class ArbitratingReplica(StreamReplica):
         return delay_s + (CLOCK_TOLERANCE_S if is_author else 0)
 
     def handle_uplink_ready(self, round_trip_s: float, now_s: float) -> None:
-        if now_s >= self._first_reply_deadline_s + _FIRST_REPLY_TIME_S_MAX:  # It has not just reconnected.
+        # Not extended by a quick reconnection.
+        if now_s >= self._first_reply_deadline_s + _FIRST_REPLY_TIME_S_MAX:
             self._first_reply_deadline_s = now_s + _FIRST_REPLY_TIME_S_MAX
         super().handle_uplink_ready(round_trip_s, now_s)
 
@@ -159,7 +160,7 @@ class ArbitratingReplica(StreamReplica):
         return get_outbox_lease_id(member.short_address if member else 0)
 
     def _list_claim_recipients(self, now_s: float) -> list[int]:
-        """Return the online peers in ascending order, and then any that may not have replied yet."""
+        """Return the online peers in ascending order, then during a join the peers that have not replied."""
         online_peers = self.publisher.list_online_peers(now_s)
         is_known = now_s >= self._first_reply_deadline_s and not self.is_joining
         return online_peers if is_known else list(dict.fromkeys(online_peers + self.list_peers()))

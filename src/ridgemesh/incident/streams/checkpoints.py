@@ -1,8 +1,8 @@
-"""Checkpoints: the log entries that make up the current picture, sealed and kept at two gateways.
+"""Checkpoints: the log entries that define the current state, sealed and stored at two gateways.
 
-Views do not depend on the order of entries, so a coordinator merges a checkpoint like any others, and has
-the picture before the history. Only the newest parts of each store precede it, because they may end an SOS
-that it has. A coordinator reads the newest checkpoint before it replaces that.
+Views do not depend on the order of entries, so a coordinator merges a checkpoint like any other entries, and
+has the current state before the history. Only the newest parts of each store are merged first, because they
+may end an SOS in the checkpoint. A coordinator reads the newest checkpoint before it writes the next.
 """
 
 import math
@@ -29,18 +29,18 @@ from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.store import current_state, log_rows
 from ridgemesh.messaging.store.sos import count_alert_ends
 
-# A checkpoint is due after this many entries, and after one entry for each of this many of its bytes.
-# Checkpoints then add at most twice that many bytes to an entry, and the history after one stays short.
+# A checkpoint is due after `_GROWTH_ENTRY_COUNT_MIN` entries, and one entry per `_BYTES_PER_GROWTH_ENTRY` of
+# its size. Checkpoints then add at most twice that many bytes per entry.
 _GROWTH_ENTRY_COUNT_MIN, _BYTES_PER_GROWTH_ENTRY = 256, 32
 _WRITE_WINDOW_BYTES_MAX = 8192
-_MERGED_ENTRY_COUNT_MAX = 250  # In one turn of the event loop.
+_MERGED_ENTRY_COUNT_MAX = 250  # Per iteration of the event loop.
 _TIMEOUT_COUNT_MAX = 3
 
 
 @dataclass(slots=True)
 class _Transfer:
     label: CheckpointLabel
-    data: bytes  # All of a checkpoint that is being written, or what has been read of one.
+    data: bytes  # For a write, the whole checkpoint. For a read, the bytes received so far.
     is_write: bool
     offset: int = 0
     request_id: int = 0
@@ -63,14 +63,14 @@ class Checkpoints:
         self._context, self._log, self._streams = context, log, streams
         self._sealer, self._reader, self._send_message = sealer, reader, send_message
         self._transfers: dict[int, _Transfer] = {}  # By gateway.
-        self._known_ids = {0}  # Of the checkpoints that this boot has read or written.
-        self._rejected_labels: set[tuple[int, CheckpointLabel]] = set()  # With their gateways.
-        self._unmerged_bodies: list[tuple[bytes, bytes]] = []  # Each after its checkpoint's author.
+        self._known_ids = {0}  # The checkpoints read or written since the boot.
+        self._rejected_labels: set[tuple[int, CheckpointLabel]] = set()  # (gateway, label)
+        self._unmerged_bodies: list[tuple[bytes, bytes]] = []  # (checkpoint author, body)
         self._merge_due_s = math.inf
-        self._state_row_ids: list[int] = []  # Of the entries that are state and no message.
+        self._state_row_ids: list[int] = []  # The rows whose type is not in `HISTORY_TYPES`.
         self._scanned_row_id = 0
-        self._loss_count = 0  # That of `reader` at the last checkpoint.
-        self._alert_end_count = 0  # Likewise, that of the log.
+        self._loss_count = 0  # `reader.loss_count` at the last checkpoint.
+        self._alert_end_count = 0  # `count_alert_ends` at the last checkpoint.
 
     @property
     def timer_s(self) -> float:
@@ -94,7 +94,7 @@ class Checkpoints:
         return True
 
     def write_if_due(self) -> None:
-        """Call it at intervals on one coordinator, which must have caught up."""
+        """Write a checkpoint if one is due. Call it periodically on one synchronized coordinator."""
         labels, entry_count = self._list_labels(), self._log.read_head().row_id
         newest = max(labels.values(), default=CheckpointLabel())
         growth_count = max(_GROWTH_ENTRY_COUNT_MIN, newest.size_bytes // _BYTES_PER_GROWTH_ENTRY)
@@ -132,7 +132,7 @@ class Checkpoints:
         offset = transfer.offset
         if isinstance(response, CheckpointProgress):
             transfer.offset = response.size_bytes
-        elif response.label != transfer.label:  # The gateway has a newer one.
+        elif response.label != transfer.label:  # The gateway has a newer checkpoint.
             transfer.label, transfer.data, transfer.offset = (
                 self._check_label(gateway, response.label),
                 b"",
@@ -166,7 +166,7 @@ class Checkpoints:
             else:
                 del self._transfers[gateway]
         if now_s >= self._merge_due_s and not self._reader.is_gathering:
-            self._merge_due_s = now_s + 1  # After a failure.
+            self._merge_due_s = now_s + 1  # The retry time if the merge raises.
             self._streams.merge_entries([], self._unmerged_bodies[:_MERGED_ENTRY_COUNT_MAX])
             del self._unmerged_bodies[:_MERGED_ENTRY_COUNT_MAX]
             self._merge_due_s = now_s + 1e-3 if self._unmerged_bodies else math.inf
@@ -180,7 +180,7 @@ class Checkpoints:
         }
 
     def _check_label(self, gateway: int, label: CheckpointLabel) -> CheckpointLabel:
-        """A damaged or forged checkpoint counts as none, so that it hides no other and is replaced."""
+        """Return `label`, or the empty label if the checkpoint is damaged or forged and must be replaced."""
         is_rejected = label.size_bytes > CHECKPOINT_BYTES_MAX or (gateway, label) in self._rejected_labels
         return CheckpointLabel() if is_rejected else label
 
@@ -214,7 +214,7 @@ class Checkpoints:
             self._send_message(gateway, chunk, now_s)
 
     def _list_current_bodies(self, size_bytes_max: int) -> list[bytes]:
-        """A message is included only together with its outcomes, and with the rest of its group."""
+        """Return a checkpoint's bodies. A message is included only with its outcomes and its whole group."""
         store = self._context.store
         self._state_row_ids += current_state.list_rows_of_other_kinds(
             store, self._scanned_row_id, HISTORY_TYPES

@@ -1,6 +1,6 @@
-"""Follows the peers' streams: merges their pushes, and fetches what those have left out, newest first.
+"""Follows the peers' streams: merges their pushes, and fetches the remaining entries, newest first.
 
-One request is outstanding at a time, so a slow uplink carries one window however many peers there are.
+One request is outstanding at a time, so a slow uplink carries one window regardless of the peer count.
 """
 
 import math
@@ -30,22 +30,20 @@ from ridgemesh.incident.streams.stream_log import StreamEntry, StreamLog
 
 _JOIN_INVENTORY_COUNT = 3  # Peers that were online have synchronized among themselves.
 _TIMEOUT_COUNT_MAX = 3
-# Pushes wait this long after a merge, for each peer beyond the second, to share a commit and a pairing check.
+# The minimum interval between merges, per peer beyond the second, batches commits and pairing checks.
 _MERGE_INTERVAL_PER_PEER_S, _MERGE_INTERVAL_S_MAX = 0.05, 0.8
-_ENTRY_DELAY_S_MAX = 1.7  # At its author and here together, so that a current log lacks only the last 2 s.
+_ENTRY_DELAY_S_MAX = 1.7  # At the author and here combined, so a current log lags by at most 2 s.
 _UNMERGED_ENTRY_COUNT_MAX = 128
-_IDLE_TIME_S = (
-    2 * ROUTINE_DELAY_S
-)  # After this long without a change, a different digest is no push in transit.
+_IDLE_TIME_S = 2 * ROUTINE_DELAY_S  # After this idle time, no push in transit explains a different digest.
 
 
 @dataclass(slots=True)
 class _Offer:
-    """What one peer has, and this log may lack."""
+    """The ranges that one peer has and this log may lack."""
 
     offered_at_s: float
     streams: dict[bytes, RangeSet] = field(default_factory=dict)
-    digest: int | None = None  # Of the peer's heartbeat, if its inventory is needed.
+    digest: int | None = None  # The digest in the peer's heartbeat, if its inventory is needed.
 
 
 class Follower:
@@ -55,16 +53,16 @@ class Follower:
         self.initial_timeout_s = 0.0
         self.has_failed = False  # The last peer with missing entries has stopped answering.
         self._streams, self._publisher, self._send_message = streams, publisher, send_message
-        self._offers: dict[int, _Offer] = {}  # By short address. The peers take turns.
+        self._offers: dict[int, _Offer] = {}  # By short address, served round-robin.
         self._request = 0, 0  # The peer and the id of the outstanding request.
-        self._requested_runs: list[Run] = []  # All that were missing at that request.
+        self._requested_runs: list[Run] = []  # The runs that were missing at that request.
         self._join_inventory_count = 0
         self._inventory_at_s = self._changed_at_s = -math.inf
         self._change_count = streams.change_count
         self._pushed_bytes: Counter[int] = Counter()  # By peer, since this node renewed its credit.
-        self._deadline_s = math.inf  # Of the outstanding request.
+        self._deadline_s = math.inf  # The timeout of the outstanding request.
         self._unmerged: list[StreamEntry] = []  # Pushed since the last merge.
-        self._pushed_runs: dict[int, Run] = {}  # What those pushes have offered, by peer.
+        self._pushed_runs: dict[int, Run] = {}  # The range of the unmerged pushes, by peer.
         self._first_pushed_at_s, self._merge_allowed_s = math.inf, -math.inf
 
     @property
@@ -130,7 +128,7 @@ class Follower:
                 StreamEntry(ids[i], number, body) for i, number, body in response.entries if i < len(ids)
             ]
             self._merge_entries(entries, now_s)
-            if offer and is_current and not response.entries:  # The peer has lost them.
+            if offer and is_current and not response.entries:  # The peer no longer has the entries.
                 offer.streams.clear()
             elif offer and is_current and not self._streams.list_missing_runs(self._requested_runs):
                 offer.offered_at_s = now_s - measure_request_age_s(response.request_id, now_s)
@@ -157,7 +155,7 @@ class Follower:
             self._send_request(now_s)
 
     def _merge_entries(self, fetched_entries: list[StreamEntry], now_s: float) -> None:
-        """Merge the pushed entries too."""
+        """Merge `fetched_entries` together with the unmerged pushes."""
         entries, runs = fetched_entries + self._unmerged, self._pushed_runs
         self._unmerged, self._pushed_runs, self._first_pushed_at_s = [], {}, math.inf
         interval_s = _MERGE_INTERVAL_PER_PEER_S * (len(self._publisher.peers) - 2)
@@ -169,7 +167,7 @@ class Follower:
                 self._add_offer(peer, [run], now_s)
 
     def _needs_inventory(self, heartbeat: Heartbeat, was_offline: bool, now_s: float) -> bool:
-        """The digests of busy logs always differ, so those are compared only at intervals."""
+        """Return whether to request an inventory. Digests differ under load, so requests are rate-limited."""
         if self._change_count != self._streams.change_count:
             self._change_count, self._changed_at_s = self._streams.change_count, now_s
         if self._join_inventory_count:
@@ -188,7 +186,7 @@ class Follower:
                 offer.streams.setdefault(stream_id, RangeSet()).add_range(first, end)
 
     def _list_missing_runs(self, offer: _Offer) -> list[Run]:
-        """Return them newest first, and forget the streams that this log has completed."""
+        """Return the missing runs of `offer`, newest first, and remove its completed streams."""
         runs = [Run(stream_id, *bounds) for stream_id, ranges in offer.streams.items() for bounds in ranges]
         runs = self._streams.list_missing_runs(runs)
         offer.streams = {run.stream_id: offer.streams[run.stream_id] for run in runs}
@@ -197,7 +195,7 @@ class Follower:
         return sorted(runs, key=lambda run: (run.stream_id[ADDRESS_BYTES:], run.end_sequence), reverse=True)
 
     def _send_request(self, now_s: float) -> None:
-        if self._deadline_s < math.inf or self._unmerged:  # Those may be all that is missing.
+        if self._deadline_s < math.inf or self._unmerged:  # The unmerged pushes may fill the gaps.
             return
         for peer, offer in list(self._offers.items()):
             del self._offers[peer]

@@ -1,4 +1,4 @@
-"""The round trip to a peer or a gateway, from which a coordinator takes its timeouts and windows."""
+"""Estimates the round trip to a peer or a gateway, and derives the request timeout and window size."""
 
 import math
 from collections.abc import Callable
@@ -13,9 +13,9 @@ ROUND_TRIP_S_MAX = 45.0
 _ID_COUNT = 2**31
 _TIMEOUT_MARGIN_S = 1.0
 _WINDOW_RANGE_BYTES = (1024, 32_768)
-# A response may occupy the slowest link for this long, and so delay a proof or an order behind it.
+# The maximum queueing delay that a response may add for a proof or an order on the slowest link.
 _QUEUE_DELAY_S = 0.25
-_QUEUE_DELAY_SHARE = 0.1  # Or for this share of a longer round trip, whose jitter is greater too.
+_QUEUE_DELAY_SHARE = 0.1  # The same limit as a fraction of a long round trip, which has more jitter.
 
 
 def create_request_id(now_s: float) -> int:
@@ -38,13 +38,16 @@ class RequestLink:
         return min(timeout_s * 2.0 ** min(self.timeout_count, 5), ROUND_TRIP_S_MAX)
 
     def record_response(self, request_id: int, size_bytes: int, now_s: float) -> None:
-        """A late response counts too, so that a timeout that was too short corrects itself."""
+        """Update the estimates.
+
+        A late response is also sampled, so that a timeout that is too short grows.
+        """
         self.timeout_count = 0
         sample_s = max(measure_request_age_s(request_id, now_s), 1e-3)
         if sample_s > ROUND_TRIP_S_MAX:  # The request preceded a pause or a restart.
             return
         self.round_trip_s = max(sample_s, (3 * self.round_trip_s + sample_s) / 4)
-        # The minimum creeps up, in case the route has become longer.
+        # Age the minimum upward, in case the route has become longer.
         self._round_trip_s_min = min(sample_s, self._round_trip_s_min + _QUEUE_DELAY_S / 16)
         delay_s_max = max(_QUEUE_DELAY_S, _QUEUE_DELAY_SHARE * self._round_trip_s_min)
         delay_share = (sample_s - self._round_trip_s_min) / delay_s_max

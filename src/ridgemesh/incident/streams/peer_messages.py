@@ -1,4 +1,7 @@
-"""What coordinators exchange about their streams. `gateway/log_store/messages.py` has the conventions."""
+"""The stream replication messages between coordinators.
+
+See `gateway/log_store/messages.py` for conventions.
+"""
 
 from typing import Annotated
 
@@ -13,14 +16,14 @@ Sequence = Annotated[int, Meta(ge=1, lt=2**32)]
 
 
 class Heartbeat(LogMessage, tag=16):
-    """Its recipient may push again. With a `request_id`, it also answers with a heartbeat."""
+    """Renews the recipient's push credit. A nonzero `request_id` requests a heartbeat in reply."""
 
     answered_id: Count
     is_joining: bool
     incarnation: Incarnation
-    end_sequence: Sequence  # Of the sender's own stream.
-    digest: Count  # Of the ranges that the sender holds of all streams.
-    followed_incarnation: bytes  # The recipient's, if the sender knows it.
+    end_sequence: Sequence  # The end of the sender's own stream.
+    digest: Count  # Covers the ranges that the sender holds of all streams.
+    followed_incarnation: bytes  # The recipient's incarnation, or empty if unknown.
     cursor: Sequence  # The sender's disk has all earlier entries of that stream.
 
 
@@ -30,7 +33,7 @@ class Push(LogMessage, tag=17):
     incarnation: Incarnation
     end_sequence: Sequence
     bodies: list[bytes]
-    age_ds: Count = 0  # How long the first has waited, in tenths of a second.
+    age_ds: Count = 0  # The queueing delay of the first entry, in tenths of a second.
 
 
 class InventoryRequest(LogMessage, tag=18):
@@ -38,7 +41,7 @@ class InventoryRequest(LogMessage, tag=18):
 
 
 class Inventory(LogMessage, tag=19):
-    """What the sender holds of the streams in the buckets whose digests differ."""
+    """The sender's ranges of the streams in the buckets whose digests differ."""
 
     runs: list[Run]
 

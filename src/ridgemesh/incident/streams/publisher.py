@@ -22,16 +22,17 @@ from ridgemesh.incident.streams.stream_log import BUCKET_DIGEST_BYTES, StreamLog
 
 HEARTBEAT_INTERVAL_S = 30.0
 PEER_TIMEOUT_S = 3 * HEARTBEAT_INTERVAL_S
-ROUTINE_DELAY_S = 1.5  # Positions and contacts wait this long for others to share their batch.
-# An author pushes at most this much to a peer before its next heartbeat. A slower peer fetches instead.
+ROUTINE_DELAY_S = 1.5  # The batching delay of positions and contacts.
+# The bytes that an author may push to a peer per heartbeat from that peer. A slower peer fetches instead.
 PUSH_CREDIT_BYTES = 16 * CONTENT_BYTES_MAX
 PUSH_OVERHEAD_BYTES = 120
 
-_HEARTBEAT_PEER_COUNT_MAX = 20  # Of those online, and of the others, so the traffic is linear in the roster.
+# Per interval, for online and for offline peers, so the traffic is linear in the roster size.
+_HEARTBEAT_PEER_COUNT_MAX = 20
 _PUSH_INTERVAL_S, _PUSH_INTERVAL_PER_PEER_S = 0.02, 0.005
 _PUSHED_ENTRY_COUNT_MAX = 100
-_TAIL_PROBE_DELAY_S = 8.0  # Nothing else would reveal the loss of the last push before a heartbeat.
-_TAIL_PROBE_PEER_COUNT_MAX = 4  # With more peers, their heartbeats are frequent enough to reveal it.
+_TAIL_PROBE_DELAY_S = 8.0  # An empty push after this delay reveals the loss of the last push.
+_TAIL_PROBE_PEER_COUNT_MAX = 4  # With more peers, their heartbeats reveal a lost push soon enough.
 _FETCH_BYTES_MAX = 65_536
 
 
@@ -39,14 +40,14 @@ _FETCH_BYTES_MAX = 65_536
 class StreamPeer:
     link: RequestLink = field(default_factory=RequestLink)
     heard_at_s: float = -math.inf
-    stream_id: bytes = b""  # Of its present incarnation.
+    stream_id: bytes = b""  # The stream of the peer's current incarnation.
     credit_bytes: int = 0
     has_missed_push: bool = False
     heartbeat_sent_at_s: float = -math.inf
 
 
 class Publisher:
-    """`send_bulk` queues behind all other traffic. It keeps the `peers`, by short address."""
+    """`peers` is keyed by short address. `send_bulk` has the lowest priority."""
 
     def __init__(
         self,
@@ -57,7 +58,7 @@ class Publisher:
         random: Random,
     ) -> None:
         self.peers: dict[int, StreamPeer] = {}
-        self.acknowledged_end = 1  # Another coordinator's disk has all earlier entries of the own stream.
+        self.acknowledged_end = 1  # A peer has saved this node's stream up to this sequence number.
         self._streams = streams
         self._list_peers = list_peers
         self._send_message, self._send_bulk = send_message, send_bulk
@@ -72,7 +73,7 @@ class Publisher:
         return min(self._push_due_s, self._heartbeat_due_s)
 
     def list_online_peers(self, now_s: float) -> list[int]:
-        """In a large roster, each peer gets a heartbeat less often."""
+        """Return the peers heard within the timeout, which grows with a large roster's heartbeat interval."""
         peers = self.peers
         timeout_s = PEER_TIMEOUT_S * math.ceil(len(peers) / _HEARTBEAT_PEER_COUNT_MAX)
         return [p for p in self._list_peers() if p in peers and now_s < peers[p].heard_at_s + timeout_s]
@@ -81,7 +82,7 @@ class Publisher:
         return crc32(self._streams.get_bucket_digests())
 
     def select_greeted_peers(self, now_s: float) -> list[int]:
-        """After a hub's failure, all coordinators of a region join at once, and know each other already."""
+        """Return all peers, or a sample if many are online, since a hub failure makes all of them rejoin."""
         online = self.list_online_peers(now_s)
         is_many = len(online) > _HEARTBEAT_PEER_COUNT_MAX
         return self._random.sample(online, _HEARTBEAT_PEER_COUNT_MAX // 2) if is_many else self._list_peers()
@@ -132,7 +133,7 @@ class Publisher:
         if heartbeat.answered_id:
             peer.link.record_response(heartbeat.answered_id, 0, now_s)
         if heartbeat.request_id or peer.has_missed_push:
-            requests_reply = heartbeat.is_joining  # It measures the round trip.
+            requests_reply = heartbeat.is_joining  # The reply measures the round trip.
             self.send_heartbeat(address, now_s, heartbeat.request_id, requests_reply)
 
     def answer_request(self, address: int, request: InventoryRequest | Fetch, now_s: float) -> None:

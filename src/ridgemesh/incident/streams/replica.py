@@ -1,4 +1,4 @@
-"""Composes a coordinator's side of the stream log, and knows whether its picture is current."""
+"""Composes a coordinator's side of the stream log, and reports whether the replica is synchronized."""
 
 import math
 from collections.abc import Callable
@@ -35,13 +35,13 @@ LAG_S_MAX = 2.0  # A current log stays so while it fetches the latest change.
 
 _UPLINK_TIMEOUT_S = 5.0  # After a start.
 _REPLY_TIMEOUT_S = 2.5
-# A first reply takes up to this many times as long as the round trip to the hub.
-# The request, the reply and a challenge of each take six, and the seventh is a margin.
+# A first reply takes up to this many round trips to the hub.
+# The request, the reply and a challenge for each take six, and the seventh is a margin.
 _REPLY_ROUND_TRIP_COUNT = 7
 _JOIN_TIMEOUT_S = 120.0
 _STORAGE_RETRY_S = 1.0
 _WARNING_PERCENT = 75
-_ACTIVE_READER_COUNT = 20  # The owners, and those that would succeed them.
+_ACTIVE_READER_COUNT = 20  # The owners and their successors.
 _OWNERSHIP_HOLD_DOWN_S = 10.0  # After a storage failure.
 _ADOPTION_INTERVAL_S = 0.05
 # More old rows than this are numbered only after the catch-up, in which other streams may settle them.
@@ -51,9 +51,9 @@ _PEER_DECODER, _STORE_DECODER = msgpack.Decoder(PeerMessage), msgpack.Decoder(St
 
 
 class StreamReplica:
-    """`send_bulk` queues behind all other traffic, and `is_backlogged(now_s)` says that it does not drain.
+    """`send_bulk` has the lowest priority, and `is_backlogged(now_s)` is true if its queue does not drain.
 
-    `is_uplink_registering()` is true between the connection to a hub and its first answer.
+    `is_uplink_registering()` is true between the connection to a hub and the hub's first response.
     """
 
     def __init__(
@@ -83,11 +83,11 @@ class StreamReplica:
         self._checkpoints = Checkpoints(context, log, streams, sealer, self.reader, send_bulk)
         self._reassembler = MessageAssembler()
         self._failure_count = 0
-        self._change_counts = log.change_count, log.message_change_count  # At the last numbering.
+        self._change_counts = log.change_count, log.message_change_count  # At the last `number_rows`.
         self._active_at_s = self._adoption_due_s = self._incomplete_at_s = now_s
         self._numbering_retry_s = self._heard_at_s = self._prompt_reply_deadline_s = -math.inf
         self._maintenance_due_s = now_s + HEARTBEAT_INTERVAL_S
-        self._is_registered = False  # Ever since the boot.
+        self._is_registered = False  # Whether a hub has accepted this node since the boot.
         self._has_many_old_rows = streams.count_old_rows() > _PROMPT_ADOPTION_COUNT_MAX
         self._join_entry_count = log.read_head().row_id
         self._awaited_peers = set(self.list_peers())
@@ -97,7 +97,7 @@ class StreamReplica:
 
     @property
     def is_catching_up(self) -> bool:
-        """Whether entries are known to be missing, or a prompt source may still say so."""
+        """Whether entries are known to be missing, or a low-latency peer or store has yet to reply."""
         is_lagging = self.follower.measure_lag_s(self._active_at_s) > LAG_S_MAX + self.get_round_trip_s()
         is_early = self._active_at_s < self._prompt_reply_deadline_s or not self._is_registered
         is_checking = self.is_joining and (is_early or self._is_fetching())
@@ -118,7 +118,7 @@ class StreamReplica:
         return max((self.publisher.peers[peer].link.round_trip_s for peer in peers), default=0.0)
 
     def get_turn_index(self, now_s: float) -> int:
-        """Return how many online peers precede this coordinator in a task that only one needs to do."""
+        """Return this coordinator's rank among the online peers, for tasks that only one performs."""
         own_rank = compute_rank(self._context.short_address)
         return sum(compute_rank(peer) < own_rank for peer in self.publisher.list_online_peers(now_s))
 
@@ -131,7 +131,7 @@ class StreamReplica:
         self.start_join(_REPLY_ROUND_TRIP_COUNT * round_trip_s, now_s)
 
     def start_join(self, reply_time_s: float, now_s: float) -> None:
-        """Ask every peer and every store what this log has missed."""
+        """Query the peers and the stores for the entries that this log lacks."""
         timeout_s = min(max(_REPLY_TIMEOUT_S, reply_time_s, 2 * self.get_round_trip_s()), ROUND_TRIP_S_MAX)
         if not self.is_joining:
             self._join_deadline_s = now_s + _JOIN_TIMEOUT_S
@@ -154,7 +154,7 @@ class StreamReplica:
             self.writer.schedule_write(False, now_s)
 
     def publish_rows(self, is_urgent: bool, now_s: float) -> None:
-        """Call it after the commit of `streams.number_rows`."""
+        """Schedule the push and the store write. Call it after the commit of `streams.number_rows`."""
         self.publisher.schedule_push(is_urgent, now_s)
         self.writer.schedule_write(False, now_s)
         if not self.streams.has_new_rows:
@@ -200,7 +200,7 @@ class StreamReplica:
             self._reply_deadline_s = math.inf
         for key in [key for key, (_, due_s) in self._log.provisional_rows.items() if now_s >= due_s]:
             del self._log.provisional_rows[key]
-            self._change_counts = -1, -1  # The row needs a number now.
+            self._change_counts = -1, -1  # Forces `_number_rows` to run.
         self._number_rows(now_s)
         if now_s >= self._maintenance_due_s:
             self._maintenance_due_s = now_s + HEARTBEAT_INTERVAL_S
@@ -249,10 +249,10 @@ class StreamReplica:
             self._failure_count, self.failed_at_s = self._context.store.failure_count, now_s
 
     def _handle_joining_peer(self, peer: int, now_s: float) -> None:
-        """Called before the answer to its first heartbeat. A subclass may override it."""
+        """A hook that runs before the reply to the first heartbeat of `peer`."""
 
     def _send_when_durable(self, recipient: int, message: LogMessage, now_s: float) -> None:
-        if isinstance(message, Heartbeat | Poll):  # They state what this disk has.
+        if isinstance(message, Heartbeat | Poll):  # These messages acknowledge saved entries.
             self.sync.call_after_sync(partial(self._send_message, recipient, message), now_s)
         else:
             self._send_message(recipient, message, now_s)
@@ -262,7 +262,7 @@ class StreamReplica:
         return self._context.network.has_uplink or self._is_uplink_registering() or is_starting
 
     def _number_rows(self, now_s: float) -> None:
-        """Number what the messenger has logged, and start the waits that it has requested."""
+        """Assign sequence numbers to new log rows, and start the requested waits for a second copy."""
         log, streams = self._log, self.streams
         has_changed = self._change_counts[0] != log.change_count or log.unreplicated_keys
         is_adoption_due = now_s >= self._adoption_due_s
@@ -280,7 +280,7 @@ class StreamReplica:
             is_urgent = bool(keys) or is_adopting or self._change_counts[1] != log.message_change_count
             if streams.own_end > end_sequence:
                 self.publish_rows(is_urgent, now_s)
-                self.writer.schedule_write(is_urgent, now_s)  # A shift may end right after an outcome.
+                self.writer.schedule_write(is_urgent, now_s)  # The node may stop soon after an outcome.
             self._change_counts, self._numbering_retry_s = (
                 (log.change_count, log.message_change_count),
                 -math.inf,
@@ -290,7 +290,7 @@ class StreamReplica:
                     self.commits.add_wait(key, sequence, now_s)
 
     def _may_adopt_rows(self, now_s: float) -> bool:
-        """After an upgrade, all coordinators have the same old rows. They take turns to number them."""
+        """After an upgrade, all coordinators have the same old rows, so they number them in order of rank."""
         if not self._has_many_old_rows:
             return True
         if self.is_log_incomplete(now_s):
@@ -337,7 +337,7 @@ class StreamReplica:
             self._checkpoints.receive_response(gateway, response, now_s)
 
     def _is_read_deferred(self, runs: list[Run], seen_at_s: float, now_s: float) -> bool:
-        """A gateway's uplink may be slow, so it supplies only what no peer does, and after the checkpoint."""
+        """Return whether a peer or a checkpoint precedes the store, whose uplink may be slow."""
         if (self._checkpoints.is_reading and not self.reader.is_gathering) or all(
             map(self.follower.is_expected, runs)
         ):
@@ -350,7 +350,8 @@ class StreamReplica:
         turn_index = self.get_turn_index(now_s)
         is_alone = now_s > self._heard_at_s + HEARTBEAT_INTERVAL_S > -math.inf
         self.reader.set_passive(turn_index >= _ACTIVE_READER_COUNT and not is_alone, now_s)
-        if is_alone and len(self.publisher.peers) >= _ACTIVE_READER_COUNT:  # No gateway searches so many.
+        # A gateway tracks fewer owner candidates.
+        if is_alone and len(self.publisher.peers) >= _ACTIVE_READER_COUNT:
             for gateway, store in self.reader.stores.items():
                 if store.summary and not store.summary.is_owner:
                     self.reader.request_poll(gateway, now_s)

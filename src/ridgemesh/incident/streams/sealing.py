@@ -1,7 +1,7 @@
 """Records and checkpoints as a gateway stores them: signed by their author, and encrypted for `command`.
 
-A record needs nothing but the roster to be opened, and any current coordinator can open every earlier key
-generation. The signature keeps a revoked coordinator, which knows those keys, from writing as another.
+Decrypting a record requires only the roster, and any current coordinator can derive every earlier key
+generation. The signature prevents a revoked coordinator, which knows those keys, from impersonating another.
 """
 
 import hmac
@@ -22,8 +22,8 @@ from ridgemesh.gateway.log_store.datagrams import decode_message
 from ridgemesh.gateway.log_store.parts import PART_DATA_BYTES_MAX, RecordPart
 from ridgemesh.incident.streams.stream_log import StreamEntry
 
-BODY_BYTES_MAX = PART_DATA_BYTES_MAX - SIGNATURE_BYTES - 16 - 3  # Of all entries in a record of one part.
-CHECKPOINT_BYTES_MAX = 2**26  # Also before compression.
+BODY_BYTES_MAX = PART_DATA_BYTES_MAX - SIGNATURE_BYTES - 16 - 3  # For all entries of a single-part record.
+CHECKPOINT_BYTES_MAX = 2**26  # Also limits the decompressed size.
 
 _RECORD_DOMAIN = b"ridgemesh log record 1"
 _CHECKPOINT_DOMAIN = b"ridgemesh log checkpoint 1"
@@ -32,7 +32,7 @@ _BODIES_DECODER = msgpack.Decoder(list[bytes])
 
 
 class OutdatedRosterError(Exception):
-    """Only a later roster can have the author or the key of a record."""
+    """The author or the key generation of a record requires a newer roster."""
 
 
 class Sealer:
@@ -56,7 +56,7 @@ class Sealer:
         ]
 
     def open_record(self, parts: Sequence[RecordPart]) -> list[StreamEntry]:
-        """`parts` are all those of one record. May raise `MalformedPacketError` or `OutdatedRosterError`."""
+        """Decrypt all `parts` of one record. May raise `MalformedPacketError` or `OutdatedRosterError`."""
         header = parts[0]._replace(part_index=0, part_count=0, data=b"")
         data = self._open_bytes(
             _RECORD_DOMAIN + header.encode(),
@@ -107,7 +107,7 @@ class Sealer:
         return plaintext
 
     def _derive_ciphers(self, roster_fingerprint: bytes) -> list[AESSIV]:
-        """Return one for each generation. `roster_fingerprint` is the key of the result cache."""
+        """Return a cipher for each generation. `roster_fingerprint` is only the cache key."""
         roster = self._roster
         seeds = unwrap_command_seeds(
             self._identity, self._short_address, roster.authority_public_key, roster.list_command_keys()

@@ -1,4 +1,4 @@
-"""The entries of the own stream for whose second disk a proof or a response of the API waits."""
+"""Tracks the entries of this node's stream whose second copy a proof or an API response awaits."""
 
 import math
 from collections.abc import Callable, Iterable
@@ -8,14 +8,14 @@ from ridgemesh.incident.streams.publisher import Publisher
 from ridgemesh.incident.streams.store_writer import StoreWriter
 
 _PEER_TIMEOUT_S = 2.0  # In addition to three round trips.
-_TIMEOUT_S = 45.0  # Hundreds of gateways could time out one after another.
+_TIMEOUT_S = 45.0  # Bounds the wait if hundreds of gateways time out in sequence.
 _REQUEST_INTERVAL_S = 0.5
 
 
 class SecondCopies:
-    """A wait ends when a gateway or a peer has the entry. A peer is asked only while no gateway answers.
+    """A wait ends when a gateway or a peer has the entry. Peers are queried only if no gateway responds.
 
-    `has_uplink()` is true while the uplink is ready, or is about to become so.
+    `has_uplink()` is true while the uplink is ready or connecting.
     """
 
     def __init__(
@@ -23,8 +23,8 @@ class SecondCopies:
     ) -> None:
         self.timer_s = math.inf
         self._log, self._publisher, self._writer, self._has_uplink = log, publisher, writer, has_uplink
-        self._waits: dict[bytes, tuple[int, float]] = {}  # The sequence number and the start, by key.
-        self._storable_at_s = -math.inf  # When a gateway or a first reply could last be expected.
+        self._waits: dict[bytes, tuple[int, float]] = {}  # The sequence number and start time, by key.
+        self._storable_at_s = -math.inf  # The last time at which a gateway's or peer's reply was expected.
 
     def add_wait(self, key: bytes, sequence: int, now_s: float) -> None:
         self._waits.setdefault(key, (sequence, now_s))

@@ -1,6 +1,6 @@
 """Polls the gateways' stores, and reads from them, newest first, the entries that no peer supplies.
 
-A poll also offers this coordinator as an owner, and states how much of the store its disk holds.
+A poll also proposes this coordinator as an owner, and acknowledges the store position that it has saved.
 """
 
 import math
@@ -19,31 +19,31 @@ from ridgemesh.incident.streams.links import RequestLink, SendMessage, create_re
 from ridgemesh.incident.streams.sealing import OutdatedRosterError, Sealer
 from ridgemesh.incident.streams.stream_log import StreamEntry, StreamLog
 
-_STANDBY_POLL_INTERVAL_S = 300.0  # The owners find what only a store has, and their peers get it from them.
+_STANDBY_POLL_INTERVAL_S = 300.0  # For non-owners, which receive a store's entries through the owners.
 _RETRY_INTERVAL_S_MAX = 60.0
 _RECHECK_INTERVAL_S = 0.5
-_READ_COUNT_MAX = 12  # Outstanding at once.
+_READ_COUNT_MAX = 12  # The limit on concurrent `Read` requests.
 _INCOMPLETE_RECORD_COUNT_MAX = 1024
 _TIMEOUT_COUNT_MAX = 2
 
 
 @dataclass(slots=True)
 class Store:
-    """What a coordinator knows about one gateway's store."""
+    """A coordinator's view of one gateway's store."""
 
     link: RequestLink = field(default_factory=RequestLink)
-    summary: Summary | None = None  # The latest.
-    can_store: bool = True  # Until it states otherwise.
+    summary: Summary | None = None  # The most recent response to a poll.
+    can_store: bool = True  # False after the gateway has refused a write.
     is_awaited: bool = True  # The first poll since the registration at the hub is unanswered.
-    is_lacking: bool = False  # The last part of it that was checked had entries that this log lacked.
+    is_lacking: bool = False  # The last range checked had entries that this log lacked.
     timer_s: float = -math.inf
-    request_id: int = 0  # Of the outstanding request.
+    request_id: int = 0  # The id of the outstanding request, or 0.
     poll_due_s: float = -math.inf
     end_position: int = 0  # As of the last periodic poll, so that new parts cannot starve the old ones.
     end_seen_at_s: float = -math.inf
-    checked: RangeSet = field(default_factory=RangeSet)  # Positions.
-    unreadable_position: float = math.inf  # Of the first part that needs a later roster.
-    span: Summary | None = None  # The one whose missing entries are being read.
+    checked: RangeSet = field(default_factory=RangeSet)  # The store positions already compared.
+    unreadable_position: float = math.inf  # The position of the first part that needs a newer roster.
+    span: Summary | None = None  # The summary whose missing entries are being read.
 
     @property
     def is_responsive(self) -> bool:
@@ -65,7 +65,7 @@ class StoreReader:
         self.stores: dict[int, Store] = {}  # By the gateway's short address.
         self.initial_timeout_s = 0.0
         self.rejected_record_count = 0
-        self.loss_count = 0  # Of the stores that have come back with less than they had.
+        self.loss_count = 0  # Counts the stores that have restarted with data loss.
         self._streams, self._sealer, self._send_message = streams, sealer, send_message
         self._is_read_deferred, self._random = is_read_deferred, random
         self._can_own = self._is_passive = False
@@ -79,7 +79,7 @@ class StoreReader:
 
     @property
     def is_gathering(self) -> bool:
-        """The first reads of a join are merged at once: one store may have an SOS, and another its end."""
+        """Whether a join's first reads are buffered. One store may have an SOS, and another its end."""
         return self._first_responses is not None
 
     @property
@@ -87,12 +87,12 @@ class StoreReader:
         return any(store.is_lacking for store in self.stores.values())
 
     def get_timeout_s(self, gateway: int) -> float:
-        """Return the timeout of a request to `gateway`, or 0 unless it is known to answer."""
+        """Return the timeout of a request to `gateway`, or 0 if its store is unresponsive."""
         store = self.stores.get(gateway)
         return store.link.get_timeout_s(0) if store and store.is_responsive else 0
 
     def set_gateways(self, gateways: list[int], now_s: float) -> None:
-        """Call it with each roster."""
+        """Set the stores to poll. Call it after each roster change."""
         self.stores = {gateway: self.stores.get(gateway) or Store() for gateway in gateways}
         self._reading &= self.stores.keys()
         self.timer_s = now_s
@@ -118,7 +118,7 @@ class StoreReader:
                 self.request_poll(gateway, now_s)
 
     def set_passive(self, is_passive: bool, now_s: float) -> None:
-        """With many peers ahead of it, a coordinator polls only at intervals, whatever happens."""
+        """A passive coordinator, one with a high rank, polls only periodically and ignores `request_poll`."""
         was_passive, self._is_passive = self._is_passive, is_passive
         for gateway in self.stores if was_passive and not is_passive else ():
             self.request_poll(gateway, now_s)
@@ -245,7 +245,7 @@ class StoreReader:
         return None
 
     def _check_span(self, store: Store) -> list[Run]:
-        """Return what this log lacks of the current span, and end the span if that needs no further read."""
+        """Return the missing runs of `store.span`, and clear the span if it needs no further read."""
         if (span := store.span) is None:
             return []
         runs = self._streams.list_missing_runs(span.runs)
@@ -260,7 +260,7 @@ class StoreReader:
         return runs
 
     def _open_parts(self, gateway: int, parts: list[bytes]) -> tuple[list[StreamEntry], bool]:
-        """Return the entries of the records that `parts` complete, oldest first, and whether all opened."""
+        """Return the entries of the completed records, oldest first, and whether the roster sufficed."""
         entries, is_readable = [], True
         for data in reversed(parts):
             try:
@@ -283,7 +283,7 @@ class StoreReader:
 
 
 def _cover_runs(runs: list[Run]) -> list[Run]:
-    """Return few enough runs for a request that include all of `runs`. None at all selects every part."""
+    """Return at most `RUN_COUNT_MAX` runs that cover `runs`. An empty list selects every part."""
     if len(runs) > RUN_COUNT_MAX:
         firsts = {run.stream_id: run.first_sequence for run in reversed(runs)}
         runs = list(

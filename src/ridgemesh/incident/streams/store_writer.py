@@ -1,4 +1,4 @@
-"""Writes each entry of the own stream to two gateways, unless its record has travelled with a proof."""
+"""Writes each entry of this node's stream to two gateways, unless a proof has carried its record."""
 
 import math
 from collections.abc import Iterator
@@ -15,19 +15,19 @@ from ridgemesh.incident.streams.stream_log import StreamLog
 
 COPY_COUNT = 2
 
-_PART_COUNT_MAX = 8  # In one batch, unless its only record is longer. A gateway syncs its flash for each.
+_PART_COUNT_MAX = 8  # Per batch, unless a single record has more. A gateway syncs its flash for each part.
 _BATCH_ENTRY_COUNT_MAX = 48
-_TIMEOUT_COUNT_MAX = 4  # About 20 s on a fast uplink, for a gateway that has ever answered.
-_RESERVATION_S = 10.0  # A proof that the radio defers for longer no longer counts on carrying its record.
+_TIMEOUT_COUNT_MAX = 4  # About 20 s on a fast uplink. Applies to a gateway that has responded before.
+_RESERVATION_S = 10.0  # If the proof is delayed for longer, its record is written separately.
 
 
 @dataclass(slots=True)
 class _Copy:
-    """One of the `COPY_COUNT` copies of the stream. It moves to another gateway if its own fails."""
+    """One of the `COPY_COUNT` copies of the stream. It fails over to another gateway."""
 
     written: RangeSet = field(default_factory=RangeSet)
     gateway: int = 0
-    deadline_s: float = math.inf  # Of the outstanding batch.
+    deadline_s: float = math.inf  # The timeout of the outstanding batch.
     request_id: int = 0
     unanswered_count: int = 0
     batch: list[tuple[int, int]] = field(default_factory=list)
@@ -48,7 +48,7 @@ class StoreWriter:
         self._streams, self._sealer, self._reader = streams, sealer, reader
         self._send_message, self._short_address = send_message, short_address
         self._copies = [_Copy() for _ in range(COPY_COUNT)]
-        self._reservations_s: dict[int, float] = {}  # The end of each, by sequence number.
+        self._reservations_s: dict[int, float] = {}  # The expiry time, by sequence number.
         self._write_due_s = math.inf
 
     @property
@@ -57,7 +57,7 @@ class StoreWriter:
 
     @property
     def may_store(self) -> bool:
-        """Whether any gateway has neither refused nor fallen silent. One timeout may be a mere stall."""
+        """Whether any gateway has neither refused a write nor exceeded its limit of timeouts."""
         return self._sealer.has_key and any(
             store.can_store and store.link.timeout_count < (_TIMEOUT_COUNT_MAX if store.summary else 1)
             for store in self._reader.stores.values()
@@ -65,7 +65,7 @@ class StoreWriter:
 
     @property
     def is_refused(self) -> bool:
-        """Whether no gateway can store an entry, and not merely because none answers."""
+        """Whether writes are impossible because of a refusal or a missing key, and not only of timeouts."""
         has_refusal = any(not store.can_store for store in self._reader.stores.values())
         return not self._sealer.has_key or (has_refusal and not self.may_store)
 
@@ -77,7 +77,7 @@ class StoreWriter:
         self._write_due_s = min(self._write_due_s, now_s + (0 if is_urgent else ROUTINE_DELAY_S))
 
     def reserve_entry(self, sequence: int, now_s: float) -> None:
-        """Leave the entry to the proof that will carry its record."""
+        """Exclude `sequence` from batches, because a proof will carry its record."""
         if sequence not in self.stored:
             self._reservations_s[sequence] = now_s + _RESERVATION_S
 
@@ -94,7 +94,7 @@ class StoreWriter:
     def end_reservation(
         self, gateway: int, sequence: int, is_stored: bool, is_state: bool, now_s: float
     ) -> None:
-        """An entry that `is_state` is written to two gateways too, so that no single one hides it."""
+        """Record the result of a proof's write. With `is_state`, the entry still gets `COPY_COUNT` copies."""
         self._reservations_s.pop(sequence, None)
         if store := self._reader.stores.get(gateway):
             store.can_store &= is_stored

@@ -3,8 +3,8 @@
 A *stream* has the entries that one coordinator has logged in one *incarnation*, which lasts for one boot.
 A disk that is restored or rolled back can therefore never reuse a sequence number.
 
-A row is *settled* once another stream or a gateway has it. The next incarnation numbers all other rows anew,
-and so also those of an earlier release, of a recovery, and of a crash before their numbering.
+A row is *settled* once another stream or a gateway has it. The next incarnation renumbers all unsettled rows,
+including those from an earlier release, a recovery, or a crash before their numbering.
 """
 
 import struct
@@ -31,14 +31,14 @@ BUCKET_DIGEST_BYTES = 4
 
 _BUCKET_DIGESTS = struct.Struct(f">{BUCKET_COUNT}I")
 _SETTLED_NUMBER, _SETTLED_ID = 0, b"settled rows"  # Saved like a stream, with row ids for sequence numbers.
-_ADOPTED_ROW_COUNT_MAX = 1000  # In one transaction.
+_ADOPTED_ROW_COUNT_MAX = 1000  # Per transaction.
 _READ_ENTRY_COUNT = 64
 _RECENT_KEY_COUNT_MAX = 8192
 
 
 class StreamEntry(NamedTuple):
     stream_id: bytes
-    sequence: Count  # From 1.
+    sequence: Count  # Starts at 1.
     body: bytes  # An encoded log entry, which is opaque here.
 
 
@@ -47,7 +47,7 @@ def get_bucket_index(stream_id: bytes) -> int:
 
 
 class StreamLog:
-    """Its memory changes only after a commit. Any method may raise `StorageError`.
+    """In-memory state changes only after a commit. Any method may raise `StorageError`.
 
     `merge_bodies` is `SharedOutbox.merge_entries`.
     """
@@ -59,12 +59,12 @@ class StreamLog:
         sync: DeferredSync,
         merge_bodies: Callable[[list[bytes], dict[bytes, bytes]], None],
     ) -> None:
-        # The time only makes a follower fetch newer streams first.
+        # The timestamp serves only to let a follower fetch newer streams first.
         incarnation = (int(context.get_utc_s()) % 2**32).to_bytes(4) + context.random.randbytes(4)
         self.own_id = context.identity.address + incarnation
         self.own_end = 1  # The next sequence number.
         self.held: dict[bytes, RangeSet] = {}  # By stream id.
-        self.change_count = 0  # Of `held`.
+        self.change_count = 0  # Incremented by each change of `held`.
         self._store, self._log, self._merge_bodies = context.store, log, merge_bodies
         self._sync, self._is_revoked = sync, context.is_revoked
         self._numbers: dict[bytes, int] = {}  # By stream id.
@@ -78,9 +78,9 @@ class StreamLog:
                 self._settled_rows = RangeSet(bounds)
             elif stream_id:
                 self._set_stream(stream_id, number, RangeSet(bounds))
-        self._numbered_rows = RangeSet(self._settled_rows.bounds)  # With those of this incarnation.
+        self._numbered_rows = RangeSet(self._settled_rows.bounds)  # Settled, or numbered in this incarnation.
         self._first_new_row_id = log.read_head().row_id + 1
-        self._recent_sequences: OrderedDict[bytes, int] = OrderedDict()  # Of the own stream, by key.
+        self._recent_sequences: OrderedDict[bytes, int] = OrderedDict()  # In this node's stream, by key.
 
     @property
     def has_new_rows(self) -> bool:
@@ -94,7 +94,7 @@ class StreamLog:
         return self._recent_sequences.get(key)
 
     def get_bucket_digests(self) -> bytes:
-        """Two logs hold the same entries of a bucket's streams if its digest is equal."""
+        """Return a digest for each bucket. Equal digests imply equal ranges of the bucket's streams."""
         return _BUCKET_DIGESTS.pack(*self._bucket_digests)
 
     def list_missing_runs(self, runs: Iterable[Run]) -> list[Run]:
@@ -105,9 +105,9 @@ class StreamLog:
         ]
 
     def number_rows(self, repeated_keys: Iterable[bytes] = (), includes_old_rows: bool = False) -> None:
-        """Append the new rows to the own stream, and the entries with `repeated_keys` unless it has them.
+        """Append the new rows, and any missing entries with `repeated_keys`, to this node's stream.
 
-        Call it at most once in a transaction.
+        Call it at most once per transaction.
         """
         head_row_id = self._log.read_head().row_id
         repeated_keys, provisional_rows = dict.fromkeys(repeated_keys), self._log.provisional_rows
@@ -140,7 +140,7 @@ class StreamLog:
     def merge_entries(
         self, entries: Sequence[StreamEntry], state: Sequence[tuple[bytes, bytes]] = ()
     ) -> None:
-        """Save the new `entries` in one commit, and `state`: bodies after their checkpoint's author."""
+        """Save the new `entries` and `state`, a list of (checkpoint author, body), in one commit."""
         entries = [
             entry
             for entry in entries
@@ -155,16 +155,20 @@ class StreamLog:
             last_row_id = self._log.read_head().row_id
             self._merge_bodies(bodies, authors)
             new_rows = log_rows.list_rows(self._store, last_row_id, self._log.read_head().row_id)
-            rows = {row.body: row for row in new_rows if row.body in authors}  # Others are this node's.
+            # Excludes rows that the merge derived.
+            rows = {row.body: row for row in new_rows if row.body in authors}
             keys = {body: compute_entry_key(body) for body in bodies if body not in rows}
             rows_by_key = {row.key: row for row in log_rows.find_rows(self._store, list(keys.values()))}
             rows |= {body: rows_by_key[key] for body, key in keys.items()}
-            # Another version of a row leaves this node's own still to be published.
+            # If the body differs from the stored row, this node must still publish its own version.
             settled_ids = [row.row_id for body, row in rows.items() if body == row.body or row in new_rows]
             self._save_entries([(*entry[:2], rows[entry.body], entry.body) for entry in entries], settled_ids)
 
     def settle_entries(self, first: int, end: int) -> None:
-        """Record that a gateway has stored these entries of the own stream. A later commit saves that."""
+        """Mark the sequence numbers from `first` to `end` as stored at a gateway.
+
+        A later commit saves that.
+        """
         for _, row in stream_rows.list_entries(self._store, self._numbers[self.own_id], first, end):
             self._settled_rows.add_range(row.row_id, row.row_id + 1)
         self._has_unsaved_rows = True

@@ -45,7 +45,7 @@ _TEXT_HEADER_MIN = 0xC00000
 # By size in bytes: the moduli of latitude and longitude, in units of 1e-5 degrees, and of altitude in meters.
 _LOCATION_MODULI = {6: (1_740, 1_740, 500), 7: (13_900, 13_900, 2_000), 10: (18_000_001, 36_000_001, 10_000)}
 _GLOBAL_BYTES = max(_LOCATION_MODULI)
-# An interim track report is the form of this size and the trail, padded to a size that no position has.
+# An interim track report is a location of this size and the trail, padded to a size that no position has.
 _INTERIM_LOCATION_BYTES = 7
 _GLOBAL_ORIGIN = Location(0, 0, 4_500)  # The center of the ranges of `_GLOBAL_BYTES`.
 _UNPROVEN_FIX_COUNT_MAX = 8

@@ -17,7 +17,7 @@ from ridgemesh.messaging.delivery.member_sender import MemberSender, MemberTrans
 from ridgemesh.messaging.delivery.outbox import Outbox
 from ridgemesh.messaging.model import OutboxMessage, is_position_report
 
-# Under overload, a timeout is weak evidence that the recipient is off, and a bundle costs about two retries.
+# Under overload, a timeout is weak evidence that the recipient is offline, and a bundle costs two retries.
 _OVERLOAD_MEMORY_S, _OVERLOAD_TIMEOUT_COUNT = 300.0, 5
 _LIFETIME_MARGIN_S = 180.0  # Each holder rounds the lifetime down to whole minutes.
 _PROOF_LIFETIME_MIN_S = 6 * 3600.0  # A late proof is still recorded.
@@ -94,7 +94,7 @@ class Bundler:
         return None
 
     def apply_proof(self, proof: Bundle, now_s: float) -> None:
-        """The outbox verifies it again, against its own message id."""
+        """Pass `proof` to the outbox, which verifies it again against the full message id."""
         message_id, signature = proof.split_proof()
         payload = get_proof_reference(message_id).to_bytes() + signature
         self._receive_packet(Packet(PacketKind.PROOF, proof.source, proof.destination, payload), now_s)

@@ -44,7 +44,10 @@ class CommandKeys:
         return bool(roster and not roster.get_command_key() and roster.list_short_addresses(Role.COORDINATOR))
 
     def get_send_key(self, recipient: bytes = COMMAND_RECIPIENT) -> MessageKey:
-        """Without a command key, the result only salts an id, and each later attempt states that salt."""
+        """Return the key for `command`.
+
+        Without a command key, it only salts ids, and attempts include the salt.
+        """
         assert self._context.roster is not None
         record = self._context.roster.get_command_key()
         return self._derive_send_key(record.public_key, recipient) if record else self._get_legacy_key(0)

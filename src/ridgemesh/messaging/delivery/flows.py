@@ -27,7 +27,7 @@ from ridgemesh.messaging.model import (
 from ridgemesh.messaging.network import NetworkProfile
 
 FLOW_WINDOW = 3
-PACED_WINDOW_FACTOR = 3  # Where senders take turns, a round trip is long, and one turn has room for several.
+PACED_WINDOW_FACTOR = 3  # With scheduled access, a round trip is long and a slot fits several messages.
 PROBE_TIMEOUT_COUNT = 2  # A flow moves to the probe window after this many consecutive timeouts.
 OVERFLOW_INTERVAL_S = 10.0  # Of each window. The proof of an overflow attempt allows the next at once.
 

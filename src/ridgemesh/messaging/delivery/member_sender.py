@@ -201,7 +201,7 @@ class MemberSender:
         ]
 
     def create_whole_envelope(self, transfer: MemberTransfer) -> bytes:
-        """Return the envelope for a bundle. It states its order keys, so that its only answer is a proof."""
+        """Return the envelope for a bundle. It includes the order keys, so that its only reply is a proof."""
         is_position = is_position_report(transfer.message)
         order_keys = self._get_order_keys(transfer, Label.DELAYED) or (
             None if is_position else UNCHANGED_KEYS

@@ -179,7 +179,7 @@ class EnvelopeHeader(NamedTuple):
     order_keys: tuple[int, ...] | None = None
 
     def encode(self) -> bytes:
-        if self == EnvelopeHeader(order_keys=UNCHANGED_KEYS):  # The most frequent one has no flags.
+        if self == EnvelopeHeader(order_keys=UNCHANGED_KEYS):  # The most frequent header has no flags.
             return bytes([_ENVELOPE_HEADER_CODE])
         fields = self.author, self.salt, self.is_repetition, self.order_keys is not None
         flags = sum(bool(value) << index for index, value in enumerate(fields))

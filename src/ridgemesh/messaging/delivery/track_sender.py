@@ -29,7 +29,7 @@ from ridgemesh.messaging.track_report import (
 PROOF_INTERVAL_S = 1800
 TRACK_EXPIRY_S = 7 * 86_400
 
-_FLUSH_DELAY_S = PROOF_INTERVAL_S + 600  # The receiver may lose its fix before the next report is due.
+_FLUSH_DELAY_S = PROOF_INTERVAL_S + 600  # The GPS receiver may lose its fix before the next report.
 _INTERIM_FIX_COUNT_MAX = 20
 
 
@@ -46,17 +46,17 @@ class TrackSender:
         self._context = context
         self._members = members
         self._send_message = send_message
-        self._logged_time_s = -math.inf  # By the receiver's clock, as is the next.
+        self._logged_time_s = -math.inf  # By the GPS receiver's clock, like the next attribute.
         self._reported_time_s = -math.inf
         self._proof_due_s = -math.inf
-        self._interim: tuple[Packet, float] | None = None  # With the `_reported_time_s` before it.
-        self._is_report_overdue = False  # The last one found no route.
+        self._interim: tuple[Packet, float] | None = None  # With the previous `_reported_time_s`.
+        self._is_report_overdue = False  # The last report found no route.
         self.timer_s = math.inf
         with suppress(StorageError):
             self.timer_s = now_s if track_log.list_logged_fixes(context.store) else math.inf
 
     def can_track(self, recipient: bytes, location: Location, time_s: float) -> bool:
-        """An outsider reads only single positions."""
+        """Return whether the fix can be in a track report. An outsider can read only single positions."""
         is_member = recipient == COMMAND_RECIPIENT or self._context.find_member(recipient) is not None
         return is_member and is_trackable(location) and 1 < time_s < CREATED_AT_S_MAX - 1
 
@@ -118,7 +118,7 @@ class TrackSender:
         self.timer_s = math.inf
 
     def _submit_log(self, newest: NewestFix, now_s: float) -> None:
-        """Move the logged fixes to the outbox, oldest first. Each needs only one report as a rule."""
+        """Move the logged fixes to the outbox, oldest first. They usually fit one report."""
         context = self._context
         fixes = track_log.list_logged_fixes(context.store)
         age_s = context.clock.estimate_age_s(newest.saved_at_s, newest.clock_offset_s)
@@ -130,7 +130,7 @@ class TrackSender:
         report = create_track_report(newest.location, newest.time_s, groups[-1])
         self._submit_report(newest.recipient, report, newest.time_s, age_s, fixes, now_s)
         self._cancel_interim_report()
-        # Handhelds that are switched on together must not ask for their proofs together.
+        # Randomize the first interval, so that handhelds that start together are not synchronized.
         share = 1 if self._proof_due_s > -math.inf else context.random.random()
         self._reported_time_s = newest.time_s
         self._proof_due_s = now_s + share * (PROOF_INTERVAL_S - FIX_INTERVAL_S)
@@ -168,7 +168,7 @@ class TrackSender:
             self._reported_time_s, self._is_report_overdue = newest.time_s, False
 
     def _cancel_interim_report(self) -> None:
-        """The next report replaces one that is still queued."""
+        """Cancel an interim report that is still queued, since the next report replaces it."""
         if self._interim and self._context.network.is_queued(self._interim[0]):
             self._context.network.cancel_packet(self._interim[0])
             self._reported_time_s = self._interim[1]

@@ -150,7 +150,7 @@ class LxmfEndpoint:
                 heapq.heappush(self._repair_times_s, due_s)
 
     def _select_recent_receptions(self, now_s: float) -> dict[bytes, _Reception]:
-        """An older message causes no more lookups, but awaits a late answer until its room is needed."""
+        """An older message causes no more lookups, but awaits a late answer until its slot is needed."""
         return {
             key: reception
             for key, reception in self._unverified.items()

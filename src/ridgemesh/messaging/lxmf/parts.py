@@ -9,7 +9,7 @@ from ridgemesh.backbone import lxmf
 from ridgemesh.core.bounded import insert_bounded
 from ridgemesh.crypto.identity import Identity
 
-# The recipient's stamp cost may be unknown at submission, so every message leaves room for a stamp.
+# The recipient's stamp cost may be unknown at submission, so every message reserves a stamp's bytes.
 SINGLE_TEXT_BYTES_MAX = lxmf.OPPORTUNISTIC_CONTENT_BYTES_MAX - lxmf.STAMP_OVERHEAD_BYTES
 
 _FIELD_CUSTOM_META = 0xFD

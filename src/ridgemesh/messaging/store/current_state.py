@@ -1,4 +1,4 @@
-"""Selects the shared messages that make up the current picture, for a checkpoint of the incident log."""
+"""Selects the shared messages that define the current state, for a checkpoint of the incident log."""
 
 from collections.abc import Iterator
 

@@ -1,4 +1,4 @@
-"""Commits that do not wait for the disk. Whatever states that they are durable waits for a later sync."""
+"""Commits without an fsync. Any acknowledgement of their durability waits for a later sync."""
 
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
@@ -7,7 +7,7 @@ from functools import partial
 from ridgemesh.core.errors import StorageError
 from ridgemesh.messaging.store.messages import MessageStore
 
-# It syncs the write-ahead log off the event loop, and then calls its argument with the success and the time.
+# Syncs the write-ahead log off the event loop, and then calls its argument with the success and the time.
 StartSync = Callable[[Callable[[bool, float], None]], None]
 
 
@@ -20,11 +20,11 @@ class DeferredSync:
         self._commit_count = self._synced_count = 0
         self._callbacks: list[
             tuple[int, Callable[[float], None]]
-        ] = []  # Each after the commits that it needs.
+        ] = []  # Each with the commit count that it awaits.
 
     @contextmanager
     def open_transaction(self) -> Iterator[None]:
-        """It may be nested in another of its kind, but in no other transaction."""
+        """Open a transaction without an fsync. It may be nested only in another of its kind."""
         store, is_outermost = self._store, self._start_sync is not None and not self._is_open
         if is_outermost:
             store.execute_statement("PRAGMA synchronous=NORMAL")
@@ -57,7 +57,7 @@ class DeferredSync:
             self._start_sync(partial(self._finish_sync, self._commit_count))
 
     def _finish_sync(self, commit_count: int, has_succeeded: bool, now_s: float) -> None:
-        """After a failure, the next sync can succeed without the pages, so only a checkpoint saves them."""
+        """After a failed sync, the next can succeed without the dirty pages, so a checkpoint is required."""
         self._has_failed |= not has_succeeded
         if self._has_failed:
             self._store.failure_count += 1

@@ -1,4 +1,4 @@
-"""The failures of the message database that its callers tell apart."""
+"""The errors of the message database that its callers distinguish."""
 
 from ridgemesh.core.errors import StorageError
 

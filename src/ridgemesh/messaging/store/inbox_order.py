@@ -33,7 +33,7 @@ RESTART_GAP_KEYS = 3 * PROMPT_AGE_S_MAX * SEQUENCE_COUNT
 _EPOCH_KEYS = ORDER_KEY_COUNT
 _STORED_KEY_MAX = 2**63 - 1
 _UNASSIGNED_KEY_ERROR = 2 * SEQUENCE_COUNT  # The key of a row from schema 2 is within 2 s of its creation.
-# The author of such a notice draws a random id for it, which no other message has.
+# These notices have a random, unique id.
 _SELF_IDENTIFYING_KINDS = (NoticeKind.GROUP, NoticeKind.CALLOUT, NoticeKind.SOS)
 _STREAMS = {"order_key": "NOT is_report", "fix_order_key": "fix_order_key IS NOT NULL"}
 
@@ -87,7 +87,7 @@ def is_duplicate(store: MessageStore, message: InboxMessage, order: WrittenOrder
 
 
 def _complete_notice(store: MessageStore, copy: InboxMessage, message: InboxMessage) -> InboxMessage | None:
-    """Give the saved `copy` the whole content of `message`, or share it if `message` is for `command`."""
+    """Extend the saved `copy` to the full content of `message`, and share it if that is for `command`."""
     is_longer = not _is_part_of(message.content, copy.content)
     if not is_longer and message.is_to_command <= copy.is_to_command:
         return None
@@ -162,7 +162,7 @@ def find_other_copy(store: MessageStore, message: InboxMessage, order: WrittenOr
 
 
 def _is_part_of(part: Content, whole: Content) -> bool:
-    """Return whether `whole` has all of `part`. A repetition of an SOS may lack its text's end or its fix."""
+    """Return whether `whole` includes `part`. A repeated SOS may have a truncated text or no fix."""
     if isinstance(part, Notice) and isinstance(whole, Notice) and part.kind is NoticeKind.SOS:
         whole = replace(whole, text=whole.text[: len(part.text)])
         if part.location is None:

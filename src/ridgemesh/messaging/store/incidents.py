@@ -1,4 +1,4 @@
-"""Incidents, as their records state them, and the removal of an archived incident's position reports."""
+"""Reads incidents from their records, and removes an archived incident's position reports."""
 
 import math
 import sqlite3
@@ -33,7 +33,7 @@ class Incident(NamedTuple):
     closed_at_s: float | None
     closed_by: bytes | None
     archived_at_s: float | None
-    duplicate_ids: tuple[bytes, ...] = ()  # Of the same incident, as other shifts have opened it.
+    duplicate_ids: tuple[bytes, ...] = ()  # Other ids of this incident, opened by other shifts.
 
     @property
     def end_s(self) -> float:
@@ -49,7 +49,7 @@ def encode_event(time_s: float, author: bytes = b"") -> bytes:
 
 
 def _find_last_event(record: VersionedRecord, field: IncidentField) -> tuple[float, bytes] | None:
-    """Of concurrent closures, the one that states the later time counts."""
+    """Return the time and the author of `field`. Of concurrent values, the latest time wins."""
     values = (value.data for value in record.get_values(field))
     items = (data for data in values if isinstance(data, bytes) and len(data) >= _TIME.size)
     events = ((_TIME.unpack_from(data)[0], data[_TIME.size :]) for data in items)
@@ -57,7 +57,7 @@ def _find_last_event(record: VersionedRecord, field: IncidentField) -> tuple[flo
 
 
 def list_incidents(store: MessageStore) -> list[Incident]:
-    """Return all incidents, newest first. Those with one name and overlapping periods are one."""
+    """Return all incidents, newest first. Those with the same name and overlapping periods are merged."""
     parts = []
     for key, record in read_records(store, RecordKind.INCIDENT).items():
         if opening := _find_last_event(record, IncidentField.OPENING):

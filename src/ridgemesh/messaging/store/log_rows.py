@@ -79,9 +79,10 @@ def find_logged_reception(store: MessageStore, message_id: bytes) -> InboxMessag
 
 
 def find_concurrent_order(store: MessageStore, order: OutboxMessage) -> bytes | None:
-    """Return the id of the next text for the recipient of a peer's `order`, if this node wrote that first.
+    """Return the id of this node's text that is concurrent with a peer's `order`, or None.
 
-    A key exceeds all that its author has seen, so neither author knew the other's text.
+    That is the next text for the same recipient. An order key exceeds all that its author has seen, so
+    neither author knew the other's text.
     """
     successors = store.select_outbox(
         "WHERE recipient = ? AND NOT is_report AND coalesce(order_key, 0) >= ? AND +row_id != ? AND is_shared"

@@ -13,13 +13,13 @@ def list_pending_payloads(store: MessageStore, payload_type: int) -> list[Outbox
 
 
 def list_sent_payloads(store: MessageStore, payload_type: int, prefix: bytes = b"") -> list[OutboxMessage]:
-    """Return those whose data starts with `prefix`, oldest first."""
+    """Return the sent payloads whose data starts with `prefix`, oldest first."""
     clause = f"WHERE {_OF_TYPE} AND substr(payload, 1, ?) = ? ORDER BY +row_id"
     return store.select_outbox(clause, payload_type, len(prefix), prefix)
 
 
 def list_received_payloads(store: MessageStore, payload_type: int, prefix: bytes = b"") -> list[InboxMessage]:
-    """Return those whose data starts with `prefix`, oldest first."""
+    """Return the received payloads whose data starts with `prefix`, oldest first."""
     clause = f"WHERE {_OF_TYPE} AND substr(payload, 1, ?) = ? ORDER BY +row_id"
     return store.select_inbox(clause, payload_type, len(prefix), prefix)
 
@@ -27,7 +27,7 @@ def list_received_payloads(store: MessageStore, payload_type: int, prefix: bytes
 def list_direct_payloads(
     store: MessageStore, payload_types: Sequence[int], after_row_id: int, after_steady_s: float
 ) -> list[InboxMessage]:
-    """Return the later ones to or from `command` that did not come from another coordinator's log."""
+    """Return the newer payloads to or from `command` that were not replicated from another coordinator."""
     clause = (
         f"WHERE notice_kind = 'payload' AND payload_type IN ({format_placeholders(payload_types)})"
         " AND is_shared AND NOT is_replicated AND +row_id > ? AND received_at_s - clock_offset_s > ?"

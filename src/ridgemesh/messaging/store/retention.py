@@ -1,4 +1,4 @@
-"""The proven messages to `command` that their sender must still offer, as their stored proofs show."""
+"""Selects, by their stored proofs, the proven messages to `command` that their sender must resend."""
 
 from collections.abc import Sequence
 

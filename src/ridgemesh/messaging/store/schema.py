@@ -516,7 +516,7 @@ MIGRATIONS = (
     CREATE INDEX records_by_key ON records (kind, key, holder);
     {_format_checksum_triggers("records", "rowid")}
     """,
-    # The streams of the incident log. They are derived data, which an experimental log of schema 8 also had.
+    # The streams of the incident log, which are derived data. Some databases of schema 8 have these tables.
     """
     DROP TABLE IF EXISTS log_streams;
     DROP TABLE IF EXISTS stream_entries;
@@ -529,7 +529,7 @@ MIGRATIONS = (
         PRIMARY KEY (stream_number, sequence)
     ) WITHOUT ROWID;
     """,
-    # Only the digest log read this index, which costs a page write for each entry.
+    # This index is unused, and costs a page write for each entry.
     """
     DROP INDEX IF EXISTS incident_log_digests;
     """,

@@ -1,4 +1,4 @@
-"""Which row of the incident log each numbered entry of a stream is.
+"""Maps each stream's sequence numbers to rows of the incident log.
 
 The two tables are derived data. A recovery or a restore omits them, and the streams are then fetched again.
 """

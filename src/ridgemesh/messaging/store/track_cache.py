@@ -1,6 +1,6 @@
-"""A coordinator's `TrackIndex` on disk, so that a start decodes only the reports that arrived since.
+"""A coordinator's `TrackIndex` on disk, so that a start decodes only the newer reports.
 
-It is discarded if it is damaged, or if the inbox is no longer the one that it was read from.
+The cache is discarded if it is damaged, or if it does not match the inbox.
 """
 
 import sqlite3
@@ -63,7 +63,7 @@ class TrackCache:
     def save_chunks(
         self, mark: InboxMark, chunks: Sequence[TrackChunk], since_s: float, is_whole: bool
     ) -> bool:
-        """Add `chunks`, or with `is_whole` replace all, and drop any before `since_s`. False is a failure."""
+        """Add `chunks`, or with `is_whole` replace all, and drop any before `since_s`. Return success."""
         rows = ((c.start_s, c.address, c.values, c.lines_json, _compute_checksum(c)) for c in chunks)
         with suppress(sqlite3.Error, OSError):
             if is_whole:

@@ -1,4 +1,4 @@
-"""The fixes of this device that no outbox message has yet, as records that are never sent."""
+"""Stores this device's unreported fixes as local records, which are never sent."""
 
 import struct
 from dataclasses import astuple
@@ -24,7 +24,7 @@ class NewestFix(NamedTuple):
     """The newest fix that was logged or reported. It was current at the Unix time `saved_at_s`."""
 
     location: Location
-    time_s: int  # By the receiver's clock.
+    time_s: int  # By the GPS receiver's clock.
     saved_at_s: float
     clock_offset_s: float
     recipient: bytes

@@ -1,7 +1,8 @@
-"""The table of versioned records, and which messages may change which row.
+"""The table of versioned records, and the rules for which messages may change which row.
 
 A row's `holder` is empty for this node's replica. Otherwise it is the party that has sent or proven those
-values. Only `command` writes the replica of a team, and a reader of an alert decides which holders count.
+values. Only `command` writes the replica of a team, and the reader of an alert selects the holders that
+count.
 """
 
 from contextlib import AbstractContextManager
@@ -55,7 +56,7 @@ def read_holders(store: SqlStore, kind: int, key: bytes) -> dict[bytes, Versione
 def _select_records(
     store: SqlStore, condition: str, *parameters: object
 ) -> dict[tuple[bytes, bytes], VersionedRecord]:
-    """A merge of two databases leaves a row from each."""
+    """Merge rows with the same holder and key, which a merge of two databases produces."""
     records: dict[tuple[bytes, bytes], VersionedRecord] = {}
     for *values, checksum in store.execute_statement(f"SELECT * FROM records WHERE {condition}", *parameters):
         if checksum != compute_row_checksum(*values):

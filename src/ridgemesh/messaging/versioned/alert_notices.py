@@ -1,7 +1,7 @@
 """The `ALERT` record of an SOS, and the notices that carry it.
 
-Its answer goes through rounds of open, acknowledged and closed. The version follows from the answer alone, so
-coordinators that reopen an SOS independently write one value, and a closure prevails within its round.
+Its answer goes through rounds of open, acknowledged and closed. The version is derived from the answer alone,
+so coordinators that reopen an SOS independently write the same value, and a closure wins within its round.
 """
 
 import re
@@ -19,7 +19,7 @@ ANSWER_KINDS = NoticeKind.SOS_OPEN, NoticeKind.SOS_ACK, NoticeKind.SOS_CLOSE
 UPDATE_KINDS = *ANSWER_KINDS, NoticeKind.SOS_CANCEL
 
 _CANCELLATION_DOMAIN = b"ridgemesh sos cancellation 1"
-# Up to schema 7, only its text told the round of an answer.
+# Up to schema 7, the round of an answer was encoded only in its text.
 _UNVERSIONED_ROUND = re.compile(r" is (?:open|closed) again(?: \((\d{1,9})\))?$")
 
 
@@ -51,7 +51,7 @@ def create_alert_notice(kind: NoticeKind, notice_id: bytes, text: str = "", roun
 
 
 def create_cancellation(identity: Identity, notice_id: bytes, is_nearby_alerted: bool) -> Notice:
-    """Its sender signs it, because a coordinator can log any other message under the sender's name."""
+    """Return a signed cancellation, because a coordinator can log unsigned messages under any author."""
     notice, signature = (
         Notice(NoticeKind.SOS_CANCEL, notice_id),
         identity.sign(_CANCELLATION_DOMAIN + notice_id),

@@ -38,7 +38,7 @@ class Value(NamedTuple):
 
 
 class VersionedRecord(NamedTuple):
-    """`fields` has the concurrent values of each field number. The first of them is the one in force."""
+    """`fields` has the concurrent values of each field number. The first of them is the winning value."""
 
     kind: int
     key: bytes
@@ -57,7 +57,7 @@ class VersionedRecord(NamedTuple):
         return data if isinstance(data := self.get_data(field), bytes) else b""
 
     def list_overridden_values(self, field: int) -> list[Value]:
-        """Return the values that are concurrent with the one in force, without empty or repeated data."""
+        """Return the values that are concurrent with the winning one, without empty or repeated data."""
         values = {value.data: value for value in reversed(self.get_values(field))}
         return [value for data, value in values.items() if data and data != self.get_data(field)]
 
@@ -84,12 +84,12 @@ class VersionedRecord(NamedTuple):
 
 
 def create_constant(data: Data = None) -> tuple[Value, ...]:
-    """Return the values of a field that any node may set to the same `data` without a writer of its own."""
+    """Return the values of a field that any node may set to the same `data`, under `SHARED_WRITER`."""
     return (Value(((SHARED_WRITER, 0),), data),)
 
 
 def create_flag(kind: int, key: bytes) -> VersionedRecord:
-    """Return a record that only has to be present."""
+    """Return a record without data, whose presence is the flag."""
     return VersionedRecord(kind, key, {0: create_constant()})
 
 

@@ -2,7 +2,7 @@
 
 from enum import IntEnum
 
-OWN_KEY = b""  # The key of a `MEMBER` record in a message, and at the handheld: that message's handheld.
+OWN_KEY = b""  # In a message and at a handheld, the key of that handheld's own record.
 NOTICE_SEQUENCE_BYTES = 4  # A team notice's id starts with the sequence of its team or assignment.
 
 
@@ -22,7 +22,7 @@ class RecordKind(IntEnum):
     TEAM_VIEW = 13  # By the short address of the handheld that asked for it.
     PHOTO = 14  # By the start of its SHA-256.
     # These two have no data, and are keyed by a message id.
-    ALERT_END = 20  # At each coordinator that has published an unsigned end. In the replica, the end is void.
+    ALERT_END = 20  # Held by each publisher of an unsigned end. In the replica, it marks the end as void.
     CONCURRENT_ORDER = 21
 
 
@@ -35,15 +35,15 @@ class MemberField(IntEnum):
 
 
 class TeamField(IntEnum):
-    MEMBERS = 0  # The two-byte short addresses that its members are told.
+    MEMBERS = 0  # The members' two-byte short addresses.
     ASSIGNMENT = 1
 
 
 class AlertField(IntEnum):
-    """Each field but the answer only has to be present."""
+    """Every field except the answer is a flag."""
 
     ANSWER = 0
-    CLOSURE = 1  # The holder has had a closure, in any round.
+    CLOSURE = 1  # The holder has received a closure, in any round.
     CANCELLATION = 2
     IS_NEARBY_ALERTED = 3
 
@@ -52,17 +52,17 @@ class IncidentField(IntEnum):
     NAME = 0
     OPENING = 1  # Its Unix time as a big-endian double, and the coordinator's address.
     CLOSURE = 2  # The same.
-    ARCHIVAL = 3  # Only the time. It is this node's, and is never sent.
+    ARCHIVAL = 3  # Only the time. It is local, and is never sent.
 
 
 class MarkerField(IntEnum):
-    REMOVAL = 0  # It only has to be present.
+    REMOVAL = 0  # A flag.
 
 
 class ShapeField(IntEnum):
-    """Nil stands for the default of each."""
+    """None encodes the default of each field."""
 
-    GEOMETRY = 0  # Nil once the shape is removed.
+    GEOMETRY = 0  # None once the shape is removed.
     TEAM = 1
     KIND = 2
     WIDTH_M = 3
@@ -73,7 +73,7 @@ class PersonField(IntEnum):
     NAME = 0
     CONTACT = 1
     STATUS = 2  # Its index, plus 8 times the Unix time of the change.
-    EARLIER_ROLL_CALL = 3  # The notice id of the last one before this person took the radio.
+    EARLIER_ROLL_CALL = 3  # The notice id of the last roll call before this person's sign-in.
 
 
 class BriefingField(IntEnum):

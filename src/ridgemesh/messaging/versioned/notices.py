@@ -1,4 +1,4 @@
-"""Which records a message carries, and which notice shows a payload of records in a conversation."""
+"""Converts between messages and the versioned records that they carry."""
 
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.messaging.model import Content, Notice, NoticeKind, PayloadType, TypedPayload
@@ -22,7 +22,7 @@ def describe_payload(payload: TypedPayload) -> Content:
 def list_records(content: Content) -> tuple[VersionedRecord, ...]:
     """Return the records that a message with `content` carries or implies."""
     match content:
-        case TypedPayload():  # An alert changes only with a notice, which a person sees.
+        case TypedPayload():  # An alert changes only through a notice.
             return tuple(record for record in _parse_payload(content) if record.kind != RecordKind.ALERT)
         case Notice(kind=NoticeKind.TEAM):
             records = (

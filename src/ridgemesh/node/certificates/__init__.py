@@ -1,1 +1,1 @@
-"""Members by certificate: the statement, the exchanges of certificates, and the roles that use them."""
+"""Certificate-based membership: the exchange of certificates, and each role's handling of them."""

@@ -1,7 +1,7 @@
-"""Certificates between gateways and coordinators, which all hold every certificate.
+"""Synchronizes certificates between gateways and coordinators, each of which stores all of them.
 
-A *summary* has a digest of each block of certificates. A node whose own differs sends its *inventory* of that
-block, and gets the certificates that it lacks, followed by a summary that says where to continue.
+A *summary* has a digest of each block of certificates. A node whose digest differs sends its *inventory* of
+that block, and receives the missing certificates, followed by a summary with the next address.
 """
 
 import math
@@ -19,23 +19,23 @@ from ridgemesh.node.updates.updater import MembershipUpdater
 
 _BLOCK_SIZE = 256
 _BLOCK_COUNT = ADDRESS_COUNT // _BLOCK_SIZE
-# the first short address to compare, whether the recipient must answer, a digest or 0 for each block
+# first short address to compare, whether a reply is required, a digest or 0 for each block
 _SUMMARY = struct.Struct(f">H?{_BLOCK_COUNT}I")
 _BATCH_COUNT = 16  # They fit an uplink's send buffer several times.
 _SUMMARY_INTERVAL_S = 60.0
-_PUSH_DELAY_S = 0.5  # Merges the batches of one publication.
+_PUSH_DELAY_S = 0.5  # Coalesces the batches of one publication.
 _PULL_TIMEOUT_S = 5.0
 
 
 class BackboneExchange(BackboneDistributor):
-    """It pulls from one peer at a time, so that each certificate crosses its uplink once."""
+    """Pulls from one peer at a time, so that each certificate crosses the uplink once."""
 
     def __init__(self, updater: MembershipUpdater, session: UplinkSession) -> None:
         super().__init__(updater, session)
         self._summary_due_s = self._push_due_s = math.inf
         self._summary_count = 0
         self._pulled_peer, self._pull_deadline_s = 0, -math.inf
-        self._known_digest = self._compute_digest()  # Of the certificates that the peers were told of.
+        self._known_digest = self._compute_digest()  # The digest last announced to the peers.
 
     @property
     def _certificates(self) -> CertificateStore:
@@ -69,7 +69,7 @@ class BackboneExchange(BackboneDistributor):
                 self._send_summaries([peers[self._summary_count % len(peers)]], False)
 
     def push_certificate(self, data: bytes) -> None:
-        """Send every peer the certificate that has just been stored, ahead of the packets of its member."""
+        """Send the newly stored certificate `data` to every peer, before any packet of its member."""
         self._known_digest = self._compute_digest()
         for peer in self._list_all_peers():
             self._send_message(peer, self._updater.create_message(UpdateType.CERTIFICATE, data))
@@ -82,20 +82,21 @@ class BackboneExchange(BackboneDistributor):
                 self._receive_inventory(peer, int.from_bytes(message.payload[:2]), message.payload[2:])
             case UpdateType.CERTIFICATE:
                 self._store_certificate(message.payload, now_s)
-            case UpdateType.REQUEST if not self._certificates.is_empty:  # A peer with none sends no summary.
+            # A peer with an empty store sends no summary.
+            case UpdateType.REQUEST if not self._certificates.is_empty:
                 super()._receive_message(peer, message, now_s)
                 self._send_summaries([peer], False)
             case _:
                 super()._receive_message(peer, message, now_s)
 
     def _store_certificate(self, data: bytes, now_s: float) -> None:
-        """Its sender tells the other peers, so this node does not."""
+        """Store `data` without announcing it, because its sender notifies the other peers."""
         updater, is_announced = self._updater, self._known_digest == self._compute_digest()
         certificate = parse_certificate(data)
         member, roster = certificate.member, updater.roster
         try:
             is_new = updater.store_certificate(data, now_s)
-        except StorageError:  # The writer reports it.
+        except StorageError:  # `MembershipWriter` reports the error.
             return
         except CertificateError as error:
             if error.refusal is RefusalCause.CONFLICT and certificate.key_epoch <= roster.key_epoch:
@@ -112,7 +113,8 @@ class BackboneExchange(BackboneDistributor):
         if is_new and is_announced:
             self._known_digest = self._compute_digest()
         if is_new and member.role in PEER_ROLES and member.short_address != self._own_short_address:
-            self._send_summaries([member.short_address], True)  # It may not know this node.
+            # The new peer may lack this node's certificate.
+            self._send_summaries([member.short_address], True)
             self._send_message(member.short_address, updater.create_request())
 
     def _receive_summary(self, peer: int, payload: bytes, now_s: float) -> None:
@@ -130,7 +132,7 @@ class BackboneExchange(BackboneDistributor):
             fingerprints = self._certificates.read_fingerprints(start, _BLOCK_SIZE - start % _BLOCK_SIZE)
             inventory = self._updater.create_message(UpdateType.INVENTORY, start.to_bytes(2) + fingerprints)
             self._send_message(peer, inventory)
-        else:  # `peer` may have a certificate that the other lacks.
+        else:  # `peer` may have a certificate that `_pulled_peer` lacks.
             self._push_due_s = min(self._push_due_s, now_s + _SUMMARY_INTERVAL_S)
 
     def _receive_inventory(self, peer: int, first_address: int, fingerprints: bytes) -> None:

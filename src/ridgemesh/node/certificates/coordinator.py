@@ -1,4 +1,4 @@
-"""A coordinator that answers an expired guest's SOS, and sends remote commands."""
+"""Adds remote commands, and the suspension of a guest's expiry during an SOS, to the coordinator."""
 
 from collections import OrderedDict
 from contextlib import suppress
@@ -32,7 +32,7 @@ class CertifiedCoordinatorNode(CoordinatorNode):
                     self._suspend_expiry(alert.sender)
 
     def take_events(self) -> list[MessageEvent]:
-        """An emergency can also arrive in the log of another coordinator."""
+        """Also suspend the expiry for emergencies that arrive through another coordinator's log."""
         events = super().take_events()
         for event in events:
             if isinstance(event.message, InboxMessage) and event.message.is_emergency:

@@ -1,4 +1,4 @@
-"""A handheld that fetches the certificates which its packets need, and presents its own on demand."""
+"""Adds certificate lookups, and the presentation of its own certificate, to the handheld."""
 
 import math
 from collections import OrderedDict, deque
@@ -37,13 +37,13 @@ from ridgemesh.radio.wire.cell_headers import CellHeader, PollHeader
 from ridgemesh.radio.wire.frame import extract_packets, is_scheduled_frame, parse_frame
 from ridgemesh.radio.wire.proofs import parse_aggregate_proof
 
-LOOKUP_GAP_S = 10.0  # Between two lookups of one handheld.
-LOOKUP_RETRY_DELAYS_S = 20.0, 60.0, 600.0  # After the last, only another packet causes a lookup.
-PRESENTATION_GAP_MIN_S = 30.0  # It doubles with each presentation that gets no valid verdict.
+LOOKUP_GAP_S = 10.0  # The minimum interval between a handheld's lookups.
+LOOKUP_RETRY_DELAYS_S = 20.0, 60.0, 600.0  # After the last retry, only a new packet causes a lookup.
+PRESENTATION_GAP_MIN_S = 30.0  # Doubled after each presentation without a positive verdict.
 PRESENTATION_GAP_MAX_S = 900.0
 
 _PROBE_GAP_S = 30.0  # While an emergency has no recipient, and only handhelds are in range.
-_BROADCAST_LOOKUP_WINDOW_S = 30.0  # A whole cell needs that certificate, and overhears the first answer.
+_BROADCAST_LOOKUP_WINDOW_S = 30.0  # Spreads a cell's lookups, so that most overhear the first answer.
 _LOOKUP_COUNT_MAX = 64
 _FRAGMENT_COUNT_MAX = 16
 _HELD_PACKET_COUNT_MAX = 16
@@ -65,8 +65,8 @@ class CertifiedHandheldNode(HandheldNode):
         self._lookup_due_s = math.inf
         self._lookup_allowed_s = self._presentation_allowed_s = self._probe_allowed_s = now_s
         self._presentation_gap_s = PRESENTATION_GAP_MIN_S
-        self._forwarding_allowed_s = now_s  # Of another member's certificate.
-        self._custody_neighbor = 0  # The handheld that this one has last heard about bundles.
+        self._forwarding_allowed_s = now_s  # The earliest time to forward another member's certificate.
+        self._custody_neighbor = 0  # The sender of the last custody packet from a handheld.
         super().__init__(context, now_s)
         self._radio_updates.encrypt_own_fix = self._encrypt_own_fix
         self._key_epoch = self._boot_key_epoch = self.updater.membership.key_epoch
@@ -78,7 +78,8 @@ class CertifiedHandheldNode(HandheldNode):
         super().receive_radio_frame(frame, margin_db, now_s)
         may_lack_key = self.updater.has_stranded_emergency and self._key_epoch == self._boot_key_epoch
         if may_lack_key and is_scheduled_frame(frame) and not self.radio.has_uplink:
-            with suppress(MalformedPacketError):  # A cell's beacons are rare, and it may have a newer key.
+            # A cell's beacons are rare, and its relay may have a newer key.
+            with suppress(MalformedPacketError):
                 fields = parse_frame(frame)
                 if isinstance(fields.header, CellHeader | PollHeader):
                     self._radio_updates.probe_neighbor(fields.sender, now_s)
@@ -97,7 +98,7 @@ class CertifiedHandheldNode(HandheldNode):
         return b""
 
     def _overhear_packet(self, packet: Packet, now_s: float) -> None:
-        """Take a certificate from the answer to another handheld. Its signature authenticates it."""
+        """Store a needed certificate from the answer to another handheld. Its signature authenticates it."""
         data = packet.payload
         if packet.kind is PacketKind.FRAGMENT:
             _, transfer_id, index, count, part = split_fragment(packet)
@@ -146,7 +147,7 @@ class CertifiedHandheldNode(HandheldNode):
             and not self.updater.is_key_recipient
             and not self.updater.membership.is_revoked
         ):
-            self._add_lookups({self._short_address}, now_s)  # A renewal would entitle it to the new key.
+            self._add_lookups({self._short_address}, now_s)  # A renewed certificate entitles it to the key.
         for item in list(self._held_packets):
             packet, addresses, received_s = item
             if all(map(get_member, addresses)):
@@ -165,14 +166,15 @@ class CertifiedHandheldNode(HandheldNode):
         return True
 
     def _receive_member_packet(self, packet: Packet, now_s: float) -> None:
-        """Hold `packet` if handling it has needed the certificate of any member that this node lacks."""
+        """Handle `packet`, and hold it for a retry if that required a missing certificate."""
         roster, events = self.updater.roster, self.messenger.context.events
         event_count = len(events)
         with roster.record_misses() as addresses:
             super()._receive_member_packet(packet, now_s)
         if len(events) > event_count and packet.kind is PacketKind.PROOF:
             self.updater.refusal = None
-            if roster.get_refusal(self._short_address) is RefusalCause.EXPIRED:  # It has been renewed.
+            # The proof implies a renewal.
+            if roster.get_refusal(self._short_address) is RefusalCause.EXPIRED:
                 self._add_lookups({self._short_address}, now_s)
         if packet.kind is PacketKind.MESSAGE:
             self._fetch_members(partial(read_team_names, self.messenger.context), now_s)
@@ -189,7 +191,7 @@ class CertifiedHandheldNode(HandheldNode):
             )
 
     def _receive_custody_packet(self, packet: Packet, now_s: float) -> None:
-        """Each holder of a bundle gets the certificate of its source from the previous holder."""
+        """Handle `packet`, and request any missing certificate from the bundle's previous holder."""
         with self.updater.roster.record_misses() as addresses:
             super()._receive_packet(packet, now_s)
         if addresses:
@@ -206,7 +208,7 @@ class CertifiedHandheldNode(HandheldNode):
                 self._forward_certificate(receipt, now_s)
 
     def _forward_certificate(self, refusal: Receipt, now_s: float) -> None:
-        """A gateway also refuses a bundle whose source nobody has published."""
+        """Present the source's certificate, because a gateway refuses a bundle from an unknown source."""
         roster = self.updater.roster
         entry = (
             self.custody.store.find_entry(refusal.key) if isinstance(self.custody, HandheldCustody) else None
@@ -218,14 +220,14 @@ class CertifiedHandheldNode(HandheldNode):
                 self._send_payload(UPLINK_ADDRESS, Presentation(data), entry.is_emergency, now_s)
 
     def _list_coordinators(self) -> list[Member | None]:
-        """If every known coordinator is revoked, the grants of the command key name the others."""
+        """If no valid coordinator is known, look up one that has a grant of the newest command key."""
         roster = self.updater.roster
         if roster.list_short_addresses(Role.COORDINATOR) or not (records := roster.list_command_keys()):
             return []
         return [roster.get_member(address) for address in sorted(records[-1].grants)[:1]]
 
     def _fetch_members(self, read_members: Callable[[], object], now_s: float) -> None:
-        """Look up each member that `read_members` asks the roster for in vain."""
+        """Call `read_members`, and look up each member whose certificate it lacked."""
         with self.updater.roster.record_misses() as addresses, suppress(StorageError):
             read_members()
         self._add_lookups(addresses, now_s)
@@ -248,7 +250,7 @@ class CertifiedHandheldNode(HandheldNode):
         self._lookup_allowed_s, self._lookup_due_s = allowed_s, max(allowed_s, due_s)
 
     def _send_lookup(self, now_s: float) -> None:
-        """Without a gateway, ask the member itself, and a handheld in range."""
+        """Send the due lookups to a gateway, or without one to the member itself and to a neighbor."""
         has_gateway = self.radio.has_uplink
         lookups = [item for item in self._list_open_lookups() if item[1].due_s <= now_s]
         items = []
@@ -268,7 +270,7 @@ class CertifiedHandheldNode(HandheldNode):
                 if self.updater.store_certificate(data, now_s):
                     address = parse_certificate(data).member.short_address
                     self._lookups.pop(address, None)
-                    if address == self._short_address:  # The last verdict was on its predecessor.
+                    if address == self._short_address:  # The last verdict was for the old certificate.
                         self.updater.refusal = None
                     self._schedule_lookups(self._lookup_allowed_s)
             case TeammateHint(addresses) if packet.source == UPLINK_ADDRESS:
@@ -295,7 +297,7 @@ class CertifiedHandheldNode(HandheldNode):
                 self._presentation_gap_s = min(2 * self._presentation_gap_s, PRESENTATION_GAP_MAX_S)
 
     def _resend_messages(self, now_s: float) -> None:
-        """The gateway has dropped the packets that came before the certificate."""
+        """Resend all pending messages, which the gateway dropped before it had the certificate."""
         for address in COMMAND_RECIPIENT, *(member.address for member in self.updater.roster):
             self.messenger.resend_pending(address, now_s)
 

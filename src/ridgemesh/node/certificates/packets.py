@@ -1,4 +1,4 @@
-"""The payloads of CERTIFICATE packets, which have the routes and the district key of any other packet."""
+"""The payloads of CERTIFICATE packets, which are routed and authenticated like any other packet."""
 
 import struct
 from typing import NamedTuple
@@ -41,7 +41,7 @@ class TeammateHint(NamedTuple):
 
 
 class CertificateVerdict(NamedTuple):
-    """A gateway's judgement of the certificate with `fingerprint`. A handheld with another presents it."""
+    """A gateway's verdict on the certificate with `fingerprint`. A handheld presents a different one."""
 
     fingerprint: int  # 0 if the gateway has no certificate for the handheld's short address.
     refusal: RefusalCause | None
@@ -51,8 +51,8 @@ class Distress(NamedTuple):
     """A router's report of an expired guest that has an emergency, and lacks the district key."""
 
     guest: int
-    fingerprint: int  # Of the certificate that the router has, or 0.
-    signature: bytes  # The guest's, of `encode_distress`.
+    fingerprint: int  # Identifies the router's copy of the certificate, or is 0.
+    signature: bytes  # The guest's signature of `encode_distress`.
     encrypted_fix: bytes = b""
 
 
@@ -61,7 +61,7 @@ _TYPES = Presentation, Lookup, CallSignLookup, CertificateVerdict, TeammateHint,
 
 
 def encode_distress(roster: Roster) -> bytes:
-    """Return what a guest signs. A recording is valid only until the next statement."""
+    """Return the bytes that a guest signs. A replay is valid only until the next statement."""
     return b"ridgemesh distress 1" + roster.get_signature(roster.number)
 
 

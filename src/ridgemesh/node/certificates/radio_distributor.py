@@ -1,7 +1,7 @@
-"""Neighbors' certificates over one radio hop, which a key grant, an SOS broadcast or a bundle needs.
+"""Exchanges certificates over one radio hop, for key grants, SOS broadcasts and bundles.
 
-Any past member can forge these frames, so the state of an exchange stays here, where it cannot affect what a
-gateway requests on the backbone.
+Any past member can forge these frames, so the state of an exchange is kept separate from the state of a
+gateway's requests on the backbone.
 """
 
 import math
@@ -25,28 +25,28 @@ from ridgemesh.node.updates.updater import OFFER_MARK
 _FIX_OFFSET = NONCE_BYTES + SIGNATURE_BYTES  # In a distress frame.
 _EMERGENCY_WINDOW_S = 3.0
 _DISTRESS_GAP_S = 12.0
-_PROBE_DELAY_S = 8.0  # A handheld that has the key has joined by then.
+_PROBE_DELAY_S = 8.0  # A handheld with the current key joins within this time.
 
 
 class CertificateDistributor(RadioDistributor):
-    """A handheld that is cut off asks for the key first. Every other node asks for the statement first."""
+    """A disconnected handheld requests the key first. Every other node requests the statement first."""
 
     # A router sets it. The arguments are the guest's short address, signature and fix, and `now_s`.
     report_distress: Callable[[int, bytes, bytes, float], None] | None = None
     encrypt_own_fix: Callable[[], bytes] | None = None  # A handheld sets it.
-    _offer_offset: int | None = None  # In the own certificate, which the server has demanded.
-    _has_failed_grant = False  # The short address may be another's by now, as the statement would show.
-    _unknown_member = 0  # Requests ask for its certificate, to read its grant, broadcast or bundle.
+    _offer_offset: int | None = None  # The offset in this node's certificate that the server has requested.
+    _has_failed_grant = False  # The short address may have been reissued, so fetch the statement first.
+    _unknown_member = 0  # The member whose certificate is needed for a grant, broadcast or bundle.
     _certificate_server = 0  # That member, or a handheld that forwards for it.
-    _is_fetching = False  # This node needs nothing but that certificate.
-    _is_exchanging = False  # The last answer was about a certificate, and needs a further request.
+    _is_fetching = False  # Only that certificate is missing.
+    _is_exchanging = False  # A certificate exchange is in progress, and needs another request.
 
     def probe_neighbor(self, neighbor: int, now_s: float) -> None:
-        """Ask `neighbor` for a newer key or statement without waiting for its advertisement."""
+        """Request a newer key or statement from `neighbor` without waiting for its advertisement."""
         self._start_requests(neighbor, -math.inf, now_s)
 
     def fetch_certificate(self, short_address: int, neighbor: int, now_s: float) -> None:
-        """Ask the handheld `neighbor`, with which this one may share no route and no mesh time."""
+        """Request the certificate of `short_address` from `neighbor`. No route or mesh time is needed."""
         if self._start_requests(neighbor, 0.0, now_s):
             self._unknown_member, self._certificate_server, self._is_fetching = short_address, neighbor, True
 
@@ -58,7 +58,7 @@ class CertificateDistributor(RadioDistributor):
         super().handle_membership_change(now_s)
 
     def handle_stale_neighbor(self, sender: int, now_s: float) -> None:
-        """A new handheld has only the newest key, with which a router may not send yet."""
+        """Also probe a router, which may still send with a key older than a new handheld's only one."""
         super().handle_stale_neighbor(sender, now_s)
         is_new = self._is_handheld and self._updater.version[1] < self._membership.key_epoch
         if (is_new or self._updater.has_stranded_emergency) and self._is_router(sender):
@@ -79,7 +79,7 @@ class CertificateDistributor(RadioDistributor):
     def _observe_message(
         self, sender: int, message: UpdateMessage, is_addressed: bool, now_s: float
     ) -> UpdateMessage:
-        """Take the chunk out of an offer, which leaves a request for the key."""
+        """Store the chunk of a certificate offer, and convert the offer or a distress call to a request."""
         match message.message_type:
             case UpdateType.CERTIFICATE_OFFER if len(message.payload) > NONCE_BYTES:
                 if is_addressed:
@@ -100,7 +100,7 @@ class CertificateDistributor(RadioDistributor):
                 if self.report_distress:
                     fields = message.payload[NONCE_BYTES:_FIX_OFFSET], message.payload[_FIX_OFFSET:]
                     self.report_distress(sender, *fields, now_s)
-                    self.handle_stale_neighbor(sender, now_s)  # It keeps the guest on this cell's frequency.
+                    self.handle_stale_neighbor(sender, now_s)  # Keeps the guest on this cell's frequency.
             case UpdateType.ADVERTISEMENT:
                 self._updater.observe_advertisement(message)
         return message
@@ -110,7 +110,7 @@ class CertificateDistributor(RadioDistributor):
         match message.message_type:
             case UpdateType.CERTIFICATE_DEMAND if len(message.payload) == CERTIFICATE_OFFSET.size:
                 self._offer_offset, self._is_exchanging = int.from_bytes(message.payload), True
-                return bool(self._offer_offset)  # A neighbor that refuses the certificate starts over.
+                return bool(self._offer_offset)  # Offset 0 is no progress: the neighbor may have refused it.
             case UpdateType.CERTIFICATE_CHUNK if sender == self._certificate_server:
                 owner = self._unknown_member
                 self._is_exchanging = updater.receive_certificate_chunk(owner, message.payload, now_s)
@@ -143,10 +143,10 @@ class CertificateDistributor(RadioDistributor):
         ):
             self._request_due_s = max(self._request_due_s, now_s + _DISTRESS_GAP_S * self._time_scale)
             return self._create_distress(request.payload[-NONCE_BYTES:])
-        if is_probe:  # The next frame of a router causes another.
+        if is_probe:  # The router's next frame triggers another probe.
             self._request_count, self._request_due_s = 0, math.inf
             return updater.create_key_request(None)
-        # Every other request without an answer is an ordinary one, in case the certificate is refused.
+        # Alternate with ordinary requests, in case the certificate is refused.
         if server == self._certificate_server and (self._is_fetching or self._request_count % 2):
             owner = self._unknown_member
             payload = CERTIFICATE_REQUEST.pack(owner, updater.count_certificate_bytes(owner))
@@ -157,7 +157,7 @@ class CertificateDistributor(RadioDistributor):
         return request if offset is None else updater.create_key_request(offset)
 
     def _create_distress(self, nonce: bytes) -> UpdateMessage:
-        """A small MTU leaves no room for the fix."""
+        """The fix does not fit in a small MTU."""
         updater, fix = self._updater, self.encrypt_own_fix() if self.encrypt_own_fix else b""
         payload = nonce + updater.identity.sign(encode_distress(updater.roster))
         has_room = len(payload + fix) <= compute_payload_bytes_max(self._parameters)

@@ -1,4 +1,4 @@
-"""A relay needs a certificate only to grant a key or to obey a command."""
+"""Adds remote commands to routers. A relay needs a certificate only for a key grant or a command."""
 
 from contextlib import suppress
 
@@ -16,11 +16,11 @@ from ridgemesh.node.remote.executor import CommandExecutor
 from ridgemesh.node.remote.messages import MARKER
 from ridgemesh.radio.clock import compute_time_scale
 
-DISTRESS_GAP_S = 20.0  # Between a router's reports, which any past member can cause.
+DISTRESS_GAP_S = 20.0  # Rate-limits a router's reports, which any past member can trigger.
 
 
 class CertifiedRouterNode(RouterNode):
-    """What relays and gateways share: remote commands, and expired guests' emergencies."""
+    """The handling of remote commands and of expired guests' emergencies, for relays and gateways."""
 
     def __init__(self, context: NodeContext, now_s: float) -> None:
         self._executor = CommandExecutor(context, now_s)
@@ -29,7 +29,7 @@ class CertifiedRouterNode(RouterNode):
         self._distress_allowed_s = now_s
 
     def _report_distress(self, guest: int, signature: bytes, encrypted_fix: bytes, now_s: float) -> None:
-        """Only a gateway is sure to have the certificate that verifies `signature`."""
+        """Forward the report unverified, because only a gateway has every certificate."""
         if now_s >= self._distress_allowed_s:
             self._distress_allowed_s = now_s + DISTRESS_GAP_S * compute_time_scale(
                 self.context.radio_parameters
@@ -52,7 +52,7 @@ class CertifiedRouterNode(RouterNode):
         super()._handle_router_timer(now_s)
 
     def _receive_packet(self, packet: Packet, now_s: float) -> bool:
-        """A gateway sends the certificate of a coordinator ahead of its command, and a guest's renewal."""
+        """Store a certificate from a gateway: a coordinator's before its command, or a guest's renewal."""
         if packet.kind is not PacketKind.CERTIFICATE:
             return super()._receive_packet(packet, now_s)
         with suppress(MalformedPacketError, StorageError):

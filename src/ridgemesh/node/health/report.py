@@ -39,7 +39,7 @@ class HealthReport(NamedTuple):
     airtime_steps: int
     queue_code: int  # The percentage in use, and `_FLASH_FAILED_FLAG`.
     drop_count: int
-    overload_percent: int  # Of about the last ten minutes, in which the node held its senders back.
+    overload_percent: int  # The share of about the last ten minutes in which the node throttled its senders.
     parent_margin_db: int
     battery_code: int  # 0: unknown; 1 to 101: the percentage plus 1; above that, millivolts.
     release_code: int  # The three numbers of the release, in base `_RELEASE_BASE`.

@@ -165,7 +165,7 @@ class HealthTable:
     def _find_remedy(self, address: int, now_s: float) -> dict[str, Any]:
         """Return the site at which another uplink or gateway would relieve the congested `address`.
 
-        A full relay fills its descendants, so the limit is the last congested relay on the way to the root.
+        Congestion propagates to descendants, so the bottleneck is the congested relay nearest the root.
         """
         for _ in self._reports:  # Reports of different ages can form a cycle.
             parent = self._get_parent(address)
@@ -217,7 +217,7 @@ class HealthTable:
         return address in self._lost_at_s and self._heard_at_s[address] <= self._lost_at_s[address]
 
     def _has_failed_receiver(self, address: int, now_s: float) -> bool:
-        """A later report of a relay refutes that, because it needs a parent to send one."""
+        """A later report from the relay refutes a failure, because reporting requires a parent."""
         is_relay = self._roster.get_role(address) is Role.RELAY and address in self._reports
         refuted_s = self._get_report_time_s(address) - _EVIDENCE_DELAY_MAX_S if is_relay else -math.inf
         oldest_s = max(refuted_s, now_s - RELAY_SILENCE_TIMEOUT_S)

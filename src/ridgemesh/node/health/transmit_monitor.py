@@ -31,9 +31,8 @@ class TransmitMonitor:
     def check_transmitter(self, now_s: float) -> None:
         radio, silence_s = self._radio, _SILENCE_MIN_S * self._time_scale
         if radio.list_waiting_packets() and self._probed_s < math.inf:
-            self._probed_s = (
-                now_s if radio.answered_s < self._probed_s else math.inf
-            )  # The duty cycle delays them.
+            # The duty cycle may delay the replies.
+            self._probed_s = now_s if radio.answered_s < self._probed_s else math.inf
         if now_s >= self._probed_s + _PROBE_TIMEOUT_S * self._time_scale:
             if any(radio.is_audible(target, self._probed_s, silence_s) for target in self._targets):
                 self._failed_probe_s = self._probed_s

@@ -1,4 +1,4 @@
-"""A coordinator's end of remote commands. It repeats each until the target has confirmed the result."""
+"""The coordinator's side of remote commands. Each is retried until the target confirms the result."""
 
 import math
 from collections import OrderedDict
@@ -26,8 +26,8 @@ from ridgemesh.node.remote.messages import (
 
 RETRY_INTERVAL_S = 45.0
 ANSWER_TIMEOUT_S = 300.0  # Shorter than a trial, so that a command whose reply was lost is not tried twice.
-CONFIRMATION_TIMEOUT_S = TRIAL_S + 600.0  # The target has undone the settings and rejoined by then.
-PENDING_COUNT_MAX = 3  # It bounds the airtime that one coordinator's commands take.
+CONFIRMATION_TIMEOUT_S = TRIAL_S + 600.0  # By then, the target has reverted the settings and rejoined.
+PENDING_COUNT_MAX = 3  # Bounds the airtime of one coordinator's commands.
 
 _OPERATION_COUNT_MAX = 64
 
@@ -43,11 +43,11 @@ class _Operation:
     text: str = ""
     token: bytes = b""
     first_token_s: float = math.inf  # When a command that the target could execute was first sent.
-    sent_hashes: set[bytes] = field(default_factory=set)  # Of the commands that await a reply.
+    sent_hashes: set[bytes] = field(default_factory=set)  # The commands that await a reply.
 
 
 class RemoteCommander:
-    """`send_command(data, now_s)` gives every gateway the command, and the one with a route passes it on."""
+    """`send_command(data, now_s)` sends the command to every gateway. The one with a route forwards it."""
 
     def __init__(self, context: NodeContext, send_command: Callable[[bytes, float], None]) -> None:
         assert context.membership is not None
@@ -117,7 +117,7 @@ class RemoteCommander:
         ]
 
     def _send_attempt(self, operation: _Operation, now_s: float) -> None:
-        """Without a token, a random one makes the command unique, so that no recorded reply matches it."""
+        """Without a token, a random one makes the command unique, so that no replayed reply matches it."""
         action = RemoteAction.RESTART
         if operation.settings:
             action = (

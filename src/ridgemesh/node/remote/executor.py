@@ -1,7 +1,7 @@
-"""A relay's or gateway's end of remote commands.
+"""The relay's or gateway's side of remote commands.
 
-It has no clock, so a command must name a random token that it has chosen lately, and each token works once.
-New settings are on trial until a further command confirms them, which proves that both directions still work.
+It has no clock, so a command must include a recent, random, single-use token of the target. New settings are
+on trial until a second command confirms them, which proves that both directions still work.
 """
 
 import math
@@ -24,8 +24,8 @@ from ridgemesh.radio.clock import compute_time_scale
 
 TRIAL_S = 900.0  # A restarted relay needs up to five minutes to join its tree or cell again.
 TOKEN_LIFETIME_S = 300.0
-RESTART_DELAY_S = 20.0  # The reply leaves first.
-STALE_REPLY_GAP_S = 10.0  # A replayed command can cause only these replies.
+RESTART_DELAY_S = 20.0  # Leaves time to transmit the reply.
+STALE_REPLY_GAP_S = 10.0  # Rate-limits the only reply that a replayed command can cause.
 
 
 class CommandExecutor:

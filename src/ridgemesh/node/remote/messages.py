@@ -27,18 +27,18 @@ class RemoteAction(IntEnum):
 
 
 class RemoteOutcome(IntEnum):
-    STALE_TOKEN = 0  # Nothing was done. The reply has the current token.
+    STALE_TOKEN = 0  # The command was not executed. The reply has the current token.
     RESTARTING = 1
     APPLIED = 2  # The node runs with the settings, and has saved them.
     REVERTED = 3
-    REFUSED = 4  # The text says why.
+    REFUSED = 4  # The reply's text has the reason.
 
 
 class RemoteCommand(NamedTuple):
     coordinator: int
     target: int
     action: int
-    token: bytes  # The target's choice, which it accepts once.
+    token: bytes  # Chosen by the target, and valid once.
     settings: str = ""  # TOML.
 
 

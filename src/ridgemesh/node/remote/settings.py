@@ -18,7 +18,7 @@ def _get_trial_path(config_path: Path) -> Path:
 
 
 def _check_modem_change(old: NodeConfig, new: NodeConfig) -> None:
-    """A trial cannot undo damage to an amplifier, so the limit of the power is set only on site."""
+    """A trial cannot undo damage to an amplifier, so the power limit can be changed only on site."""
     assert old.modem is not None and new.modem is not None
     before, after = parse_modem_settings(*old.modem), parse_modem_settings(*new.modem)
     if (old.modem.scheme, before.device, before.wiring, before.power_max_dbm) != (
@@ -37,7 +37,7 @@ def _check_modem_change(old: NodeConfig, new: NodeConfig) -> None:
 
 
 def take_trial_config(config_path: Path) -> NodeConfig | None:
-    """Return the settings to try, and delete them, so that any later start has those of `config_path`."""
+    """Return the trial settings and delete their file, so that any later start uses `config_path`."""
     path = _get_trial_path(config_path)
     if not path.exists():
         return None

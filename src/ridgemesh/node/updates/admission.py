@@ -1,4 +1,4 @@
-"""What a device tells its user about its own membership."""
+"""Describes a device's own membership state to its user."""
 
 from datetime import UTC, datetime
 from typing import TypedDict
@@ -36,7 +36,7 @@ _INVALID_STATE = (
 class Admission(TypedDict):
     state: str  # member, guest, expired, revoked or refused
     expires_at_s: int | None
-    text: str | None  # Only if the device is cut off.
+    text: str | None  # Set only if the device is not admitted.
 
 
 def format_expiry(expiry_s: int) -> str:
@@ -44,7 +44,7 @@ def format_expiry(expiry_s: int) -> str:
 
 
 def describe_admission(membership: Membership, gateway_refusal: RefusalCause | None) -> Admission:
-    """The node's own statement and clock come first, because any member can forge a gateway's refusal."""
+    """The local statement and clock take precedence, because any member can forge `gateway_refusal`."""
     roster = membership.roster
     certificate = roster.certificates.get_certificate(roster.own_short_address)
     expiry_s = certificate.expiry_s if certificate and certificate.is_guest else None

@@ -33,7 +33,7 @@ _RENEWAL_AGE_S = 1500
 
 
 class AlertEntryKind(IntEnum):
-    """A full table keeps the kinds with an alert text, and then the lower ones."""
+    """A full table prefers the kinds with an alert text, and then the lower values."""
 
     FORKED_ROSTER = 0  # The subject detected it. The value is the subject's roster number.
     DUPLICATE_DEVICE = 1
@@ -85,7 +85,7 @@ class AlertEntry(NamedTuple):
 
     @property
     def key(self) -> tuple[int, ...]:
-        """Many nodes detect the same fork or emergency, and share one entry."""
+        """The deduplication key. Many nodes detect the same fork or emergency, and share one entry."""
         if self.kind == AlertEntryKind.GUEST_EMERGENCY:
             return self[:2]
         return self[:1] if self.kind == AlertEntryKind.FORKED_ROSTER else self[:3]
@@ -218,7 +218,7 @@ class AlertTable:
         roster = self._membership.roster
         if entry.kind == AlertEntryKind.FORKED_ROSTER:
             return now_s < entry.expiry_s and entry.value >= roster.get_last_merge_number()
-        if entry.kind == AlertEntryKind.GUEST_EMERGENCY:  # It ends with the renewal.
+        if entry.kind == AlertEntryKind.GUEST_EMERGENCY:  # The guest's renewal clears the entry.
             return now_s < entry.expiry_s and roster.is_expired(entry.subject)
         return now_s < entry.expiry_s and roster.get_role(entry.subject) is not None
 

@@ -1,8 +1,8 @@
-"""The statement, keys and alerts between gateways and coordinators. A request also advertises a version.
+"""Distributes the statement, keys and alerts between gateways and coordinators.
 
-Packets have the member channel's format, but a tag that members of every key epoch can verify. They bypass
-its replay windows and roster check, because a revoked node and a second device with this node's keys must be
-reached too. journal/update-channel.md compares the options.
+A request also advertises a version. Packets have the member channel's format, but a tag that members of every
+key epoch can verify. They bypass its replay windows and roster check, because they must also reach a revoked
+node and a second device with this node's keys. journal/update-channel.md compares the options.
 """
 
 import math
@@ -113,7 +113,7 @@ class BackboneDistributor:
         return parse_message(decrypt_message(key, self._identity.address, stamp, ciphertext))
 
     def _receive_introduction(self, message: UpdateMessage, now_s: float) -> None:
-        """Any past member can send `message`, with a key of its choice."""
+        """Handle an unauthenticated `message`, which any past member can send with an arbitrary key."""
         raise NotImplementedError
 
     def _receive_message(self, peer: int, message: UpdateMessage, now_s: float) -> None:
@@ -187,7 +187,7 @@ class BackboneDistributor:
             self._send_message(peer, message)
 
     def _introduce_self(self, peer: int) -> None:
-        """A peer can decrypt nothing else of a certified node until it has that node's certificate."""
+        """Send this node's certificate, without which `peer` cannot decrypt its other messages."""
         if data := self._roster.certificates.read_data(self._own_short_address):
             message = self._updater.create_message(UpdateType.CERTIFICATE, data)
             self._send_to_key(self._roster.read_record(peer).public_key, message, is_introduction=True)

@@ -1,4 +1,4 @@
-"""A certificate in the frames of updates, which reach a neighbor that lacks the district key."""
+"""Splits a certificate across update frames, which reach a neighbor that lacks the district key."""
 
 import struct
 
@@ -17,7 +17,7 @@ def encode_certificate_chunk(data: bytes, offset: int, size_bytes_max: int) -> b
 
 
 class CertificateAssembler:
-    """Collects the chunks of a few neighbors on disk. Two that share a slot displace each other."""
+    """Reassembles certificates on disk. Owners that map to the same slot evict each other."""
 
     def __init__(self, register: Register) -> None:
         self._register = register

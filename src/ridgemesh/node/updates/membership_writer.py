@@ -44,7 +44,10 @@ class MembershipWriter:
             self.flush_writes(now_s)
 
     def flush_writes(self, now_s: float) -> None:
-        """The writes are independent: a node that starts with a key ahead of its statement withholds it."""
+        """Attempt each write independently.
+
+        A node that boots with a key newer than its statement withholds it.
+        """
         for name, write_file in list(self._pending_writes.items()):
             try:
                 if self._membership.store:

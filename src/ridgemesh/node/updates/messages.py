@@ -35,8 +35,8 @@ class UpdateType(IntEnum):
     ALERTS = 5
     PROBE = 6
     KEY_PREVIEW = 7
-    ROSTER_CHUNK = 8  # Of a change that a release before 0.8.0 has signed.
-    KEY_REQUEST = 9  # Even ahead of the statement.
+    ROSTER_CHUNK = 8  # Part of a roster change signed before release 0.8.0.
+    KEY_REQUEST = 9  # Requests the key before the statement is current.
     PAGE_REQUEST = 11
     PAGE = 12
     # Between neighbors, before a key grant.
@@ -58,9 +58,9 @@ REQUEST_TYPES: dict[int, struct.Struct] = {  # With the layout of the payload.
     UpdateType.PAGE_REQUEST: PAGE_REQUEST,
     UpdateType.CERTIFICATE_REQUEST: CERTIFICATE_REQUEST,
 }
-# The answers to a request for a key, which a node with the same version may give too.
+# The responses to a key request, which a node with an equal version may also send.
 GRANT_TYPES = (UpdateType.KEY_GRANT, UpdateType.CERTIFICATE_DEMAND, UpdateType.CERTIFICATE_CHUNK)
-# Every node in range uses these, whichever of them has asked.
+# Responses that every node in range applies, not only the requester.
 PUBLIC_TYPES = UpdateType.HEAD_CHUNK, UpdateType.PAGE, UpdateType.ROSTER_CHUNK
 
 

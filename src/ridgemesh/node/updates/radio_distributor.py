@@ -1,6 +1,6 @@
-"""The statement and keys over one radio hop: nodes advertise their version, and those behind it ask.
+"""Distributes the statement and keys over one radio hop: nodes advertise a version, and request a newer one.
 
-The frames need no current key, mesh time or route, so a node rejoins however long it was away.
+The frames need no current key, mesh time or route, so a node can rejoin after any absence.
 """
 
 import hmac
@@ -168,7 +168,7 @@ class RadioDistributor:
     def _observe_message(
         self, sender: int, message: UpdateMessage, is_addressed: bool, now_s: float
     ) -> UpdateMessage:
-        """Return what remains of `message` to handle."""
+        """A hook that returns `message`, or the part of it that remains to be handled."""
         return message
 
     def _receive_response(self, sender: int, message: UpdateMessage, now_s: float) -> bool:

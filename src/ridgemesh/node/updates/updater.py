@@ -47,11 +47,11 @@ from ridgemesh.node.updates.messages import (
     parse_key_phase,
 )
 
-OFFER_MARK = 0xFF  # As the offset of a request, which no head or roster update reaches.
+OFFER_MARK = 0xFF  # A request offset that marks a certificate offer. It exceeds any valid offset.
 
 _PREVIEW_EPOCH_COUNT_MAX = 3
 _CHECKPOINT_INTERVAL_S = 300.0  # A restart discards at most this much of a key's age.
-_NOTIFICATION_DELAY_S = 0.1  # Merges the certificates of one batch into one change.
+_NOTIFICATION_DELAY_S = 0.1  # Batches the certificates of one transfer into one notification.
 
 
 def _list_stored_ages(schedule: KeySchedule, now_s: float) -> KeyAges:
@@ -71,7 +71,7 @@ class MembershipObserver(Protocol):
 class MembershipUpdater:
     """Changes `membership` in place, stores the change, and then calls `observer`.
 
-    A node grants a key only if it has the whole statement of its epoch, so no revoked member gets it.
+    A node grants a key only if it has the complete statement of that epoch, so no revoked member gets it.
     """
 
     STATE_BYTES = UPDATE_BYTES_MAX + AlertTable.STATE_BYTES
@@ -86,7 +86,7 @@ class MembershipUpdater:
         membership = self.membership = context.membership
         self.roster = membership.roster
         self.roster.get_utc_s = context.endpoint.get_utc_s if context.endpoint else context.get_utc_s
-        self.refusal: RefusalCause | None = None  # The last verdict of a gateway on this handheld.
+        self.refusal: RefusalCause | None = None  # A gateway's last verdict on this handheld.
         self.has_stranded_emergency = False  # This handheld has an emergency to send, and no gateway.
         self.identity = context.identity
         self._observer = observer
@@ -95,7 +95,7 @@ class MembershipUpdater:
         self.expedited_until_s = -math.inf
         self._key_timer_s = self._notification_due_s = math.inf
         self._payload_bytes_max = compute_payload_bytes_max(context.radio_parameters)
-        self._is_phase_shared = False  # The last neighbor with this version uses only the newest key too.
+        self._is_phase_shared = False  # The last neighbor with this key epoch has the same `phase`.
         self.random = context.random
         self._nonce = b""
         self._buffer = arena.allocate_buffer("roster_update", UPDATE_BYTES_MAX)
@@ -119,9 +119,9 @@ class MembershipUpdater:
 
     @property
     def version(self) -> tuple[int, int]:
-        """A key that is withheld or of unknown age does not count, so the node requests a grant.
+        """The roster number and key epoch. A withheld key or one of unknown age counts as epoch 0.
 
-        A new handheld needs the age of its key only while the district still uses an earlier one.
+        The node then requests a grant. A new handheld needs the age only while an earlier key is in use.
         """
         membership = self.membership
         has_key = (membership.is_key_age_known or self._is_phase_shared) and not membership.is_key_withheld
@@ -158,7 +158,7 @@ class MembershipUpdater:
         if self.membership.is_revoked or message.version[0] < number:
             return False
         if message.version[0] == number and not (self.is_key_recipient or self.has_stranded_emergency):
-            return False  # An expired guest follows the statement, but asks for no key.
+            return False  # An expired guest fetches the statement, but requests no key.
         if message.version > self.version and message.version >= (number, key_epoch):
             return True
         if message.message_type != UpdateType.ADVERTISEMENT:
@@ -190,9 +190,9 @@ class MembershipUpdater:
         return self.create_message(UpdateType.ADVERTISEMENT, self.phase.encode())
 
     def create_request(self, is_resumed: bool = False) -> UpdateMessage:
-        """Ask for the next part of the roster or the statement, or else for the key.
+        """Request the next part of the roster or the statement, or else the key.
 
-        Any past member can forge the first chunk on the radio, so only a request there `is_resumed`.
+        Only radio requests set `is_resumed`, because any past member can forge the first chunk there.
         """
         offset, missing_page = self._received_bytes * is_resumed, self.roster.statements.missing_page
         if missing_page is None or offset:
@@ -201,7 +201,7 @@ class MembershipUpdater:
         return self.create_message(UpdateType.PAGE_REQUEST, payload)
 
     def create_key_request(self, offer_offset: int | None) -> UpdateMessage:
-        """Ask for the key even ahead of the statement, with the own certificate from `offer_offset` on."""
+        """Request the key before the statement, offering this node's certificate from `offer_offset`."""
         own_address = self.membership.short_address
         if offer_offset is not None and (chunk := self._encode_chunk(own_address, offer_offset, NONCE_BYTES)):
             return self.create_message(UpdateType.CERTIFICATE_OFFER, self._get_nonce() + chunk)
@@ -220,7 +220,8 @@ class MembershipUpdater:
             return self.create_message(UpdateType.CERTIFICATE_CHUNK, chunk) if chunk else None
         is_outdated = request.version[0] < self.roster.number
         if request.message_type == UpdateType.KEY_REQUEST:
-            if request.version == self.version and request.payload[0] != OFFER_MARK:  # It is a probe.
+            # A probe from an equal version.
+            if request.version == self.version and request.payload[0] != OFFER_MARK:
                 return None
             is_void = self.roster.has_record(requester) and not self.roster.get_key_recipient(requester)
             is_outdated &= is_void or request.version[1] >= self.membership.key_epoch
@@ -293,7 +294,10 @@ class MembershipUpdater:
             self.handle_forked_peer(sender, now_s)
 
     def receive_response(self, sender: int, message: UpdateMessage, now_s: float) -> bool:
-        """Handle a public part, or a key grant addressed to this node. Return whether it was of use."""
+        """Handle a public part, or a key grant addressed to this node.
+
+        Return whether it changed any state.
+        """
         number = self.roster.number
         try:
             match message.message_type:
@@ -336,7 +340,7 @@ class MembershipUpdater:
     def apply_authority_grant(self, wrapped_grant: bytes, now_s: float) -> None:
         """Apply this node's key from an update file, or raise `MalformedPacketError`.
 
-        A guest's grant may be its delegate's. The chain of keys authenticates either.
+        A guest's grant may come from its delegate. The key's hash chain authenticates either source.
         """
         try:
             grant = unwrap_grant(self.identity, self.roster.authority_public_key, wrapped_grant)
@@ -350,7 +354,7 @@ class MembershipUpdater:
         self._apply_grant(grant._replace(base_epoch=UNKNOWN_EPOCH), now_s)
 
     def store_certificate(self, data: bytes, now_s: float) -> bool:
-        """Return whether `data` is new. Raise `CertificateError`, or `StorageError` if there is no room."""
+        """Return whether `data` is new. May raise `CertificateError`, or `StorageError` on a failed disk."""
         if self._is_router and self._writer.error:  # It would stay in memory, beyond the state budget.
             raise StorageError(f"cannot store a certificate: {self._writer.error}")
         is_new = self.roster.store_certificate(data)
@@ -371,7 +375,7 @@ class MembershipUpdater:
             self._save_register(False, now_s)
 
     def count_certificate_bytes(self, owner: int) -> int:
-        """Return how much of the certificate of `owner` has arrived."""
+        """Return the number of bytes received of the certificate of `owner`."""
         return CertificateAssembler(self.roster.register).count_bytes(owner)
 
     def retry_writes(self, now_s: float) -> None:
@@ -386,7 +390,7 @@ class MembershipUpdater:
             self._notification_due_s = math.inf
             self._handle_change(now_s)
         self.alerts.remove_obsolete_entries(now_s)
-        if self.roster.statements.has_forked:  # The alert lasts until the merge.
+        if self.roster.statements.has_forked:  # Renew the alert until the histories are merged.
             self.alerts.record_fork(now_s)
         self._writer.handle_timer(now_s)
         self._advance_schedule(now_s)
@@ -446,7 +450,7 @@ class MembershipUpdater:
         return self.roster.get_refusal(self.membership.short_address) is RefusalCause.REVOKED
 
     def _follow_statement(self, previous_number: int, now_s: float) -> None:
-        """A revoked node stops as soon as it knows, and so does not pass the statement on."""
+        """Apply a changed statement. A node that it revokes stops, and does not forward it."""
         self._save_register(True, now_s)
         is_founder = self.membership.short_address <= len(self.roster)  # A roster update may have revoked it.
         self.membership.is_revoked = self._is_revoked() or (is_founder and self.membership.is_revoked)
@@ -494,9 +498,9 @@ class MembershipUpdater:
         return KeyGrant(key, epoch, ages[0][0], ages[-1][1], ages[1:-1])
 
     def _apply_grant(self, grant: KeyGrant, now_s: float) -> bool:
-        """Return whether `grant` had a key for this node, or changed its phase.
+        """Return whether `grant` had a new key for this node, or changed its phase.
 
-        Only a handheld takes a key ahead of its statement, and it passes that key on to nobody.
+        Only a handheld accepts a key newer than its statement, and it never forwards that key.
         """
         membership = self.membership
         epoch_max = KEY_EPOCH_MAX if self._is_handheld else self.roster.key_epoch

@@ -1,6 +1,6 @@
-"""P4 and P5 for bundles, which a gateway may store and which a handheld may take for an absent member.
+"""P4 and P5 for bundles, which a gateway may store and a handheld may accept for an absent member.
 
-`LeakChecker` judges the outer packet. This adds what a bundle's own fields must trace back to.
+`LeakChecker` checks the outer packet. This module checks the origin of a bundle's own fields.
 """
 
 from collections import defaultdict
@@ -59,7 +59,7 @@ class CustodyChecker:
                 self._record_proof(gateway, bundle, self._roster.get_role(packet.source))
 
     def check_transmission(self, gateway: str, packet: Packet) -> bool:
-        """Judge a transmitted `packet`. Return whether `gateway` itself made it, from what it has stored."""
+        """Check a transmitted `packet`. Return whether `gateway` itself created it from stored data."""
         roles = {self._roster.get_role(packet.source), self._roster.get_role(packet.destination)}
         is_downward = self._roster.get_role(packet.destination) is Role.HANDHELD and len(roles) > 1
         if packet.kind not in CUSTODY_KINDS or not is_downward:
@@ -110,7 +110,7 @@ class CustodyChecker:
                     scheduler.call_at(scheduler.now_s + QUEUED_REPLY_TIMEOUT_S, self._check_reply, *arguments)
 
     def _check_reply(self, gateway: str, proof: Bundle, depositors: list[int], forwarded_s: float) -> None:
-        """A coordinator's proof of a deposit is a reply, with the excuses of any member's reply."""
+        """Check a coordinator's proof of a deposit as a reply, with the same exemptions as any member's."""
         context, now_s = self._context, self._context.scheduler.now_s
         if self._transmitted_times_s.get(proof.id_prefix, -1) >= forwarded_s:
             return

@@ -9,7 +9,7 @@ from ridgemesh.core.ports import RadioParameters
 from ridgemesh.testbed.checker.outsider_airtime import OutsiderAirtime
 
 STATUS_AGE_MAX_S = 10  # A process's status may describe a time this long before it is recorded.
-FULL_QUEUE_BYTES = 4500  # Of outsiders' packets, unless the queue has no room.
+FULL_QUEUE_BYTES = 4500  # Of outsiders' packets, unless the queue is full.
 FULL_QUEUE_DRAIN_TIME_S = 160
 _QUEUED_BYTES_PER_AIR_BYTE = 0.95  # A short packet's queue entry is smaller than its frame.
 _REPLY_CAPACITY_SHARE = 0.8  # The rest of the queue is kept for proofs and emergencies.

@@ -21,7 +21,7 @@ from ridgemesh.testbed.checker.radio_load import RadioLoad
 
 REPLY_TIMEOUT_S = 120  # A message that waits longer is late.
 QUEUED_REPLY_TIMEOUT_S = 600  # For one that every status lists in a queue which keeps moving.
-DEFERRAL_BACKLOG_BYTES = 400  # A gateway with less to send has room for a member's reply.
+DEFERRAL_BACKLOG_BYTES = 400  # A gateway with less to send has capacity for a member's reply.
 RECONNECTION_S = 30  # After an interruption, a node has its connection back within this time.
 REPLICATION_S = 60  # And its replicas within this time.
 ROUTE_REPAIR_S = 30
@@ -207,7 +207,7 @@ class ReplyChecker:
         return dict(self._outcomes + others)
 
     def _record_result(self, gateway: str, result: DeliveryResult) -> None:
-        """A retry delay is the airtime of the gateway's backlog, so a short one shows that there was room."""
+        """A retry delay is the airtime of the gateway's backlog, so a short one implies spare capacity."""
         delay_min_s = 8 * DEFERRAL_BACKLOG_BYTES / self._context.scenario.radio.bitrate_bps
         if result.result == Result.BUSY and result.retry_delay_s >= delay_min_s:
             for copy in self._list_copies(gateway):

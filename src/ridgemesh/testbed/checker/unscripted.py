@@ -1,7 +1,7 @@
-"""P1 and P2 for messages that no scenario event submits: track reports, shapes, photos and the like.
+"""P1 and P2 for messages that no scenario event submits, such as track reports, shapes and photos.
 
-The sender's outbox takes the place of the event. An interim track report is in no outbox, so each fix of any
-report is compared with those that the sender's receiver gave.
+The sender's outbox replaces the event. An interim track report is in no outbox, so each fix of any report is
+compared with the fixes from the sender's GPS receiver.
 """
 
 import math
@@ -43,7 +43,7 @@ def _is_unaltered(sent: Content, shown: Content) -> bool:
 
 
 class UnscriptedMessageChecker:
-    """It works only in the simulator, and with clocks that are right."""
+    """Requires the simulator, and correct clocks."""
 
     def __init__(self, context: CheckContext) -> None:
         self._context = context
@@ -70,7 +70,7 @@ class UnscriptedMessageChecker:
         self._outboxes[name] = {message.message_id: message for message in outbox}
 
     def check_messages(self, scripted_ids: set[bytes]) -> set[bytes]:
-        """Judge all messages but those of `scripted_ids`, and return the ids of the shown ones."""
+        """Check all messages except `scripted_ids`, and return the ids of the shown ones."""
         shown = {key: messages for key, messages in self._shown.items() if key[1] not in scripted_ids}
         for (name, message_id), messages in shown.items():
             if detail := self._find_shown_fault(name, messages):

@@ -19,7 +19,7 @@ from ridgemesh.testbed.cluster.orchestrator import Cluster
 _PEOPLE = {"alpha": "Searcher A", "bravo": "Searcher B"}
 _ORIGIN = 7.8330, 46.5570  # The segment's southwest corner.
 _OUTLINE_M = (0, 0), (300, 0), (330, 190), (290, 400), (10, 400), (-25, 210), (0, 0)
-_LANE_LENGTH_M, _LANE_SPACING_M, _LANE_COUNT = 300, 25, 8  # The count is each searcher's.
+_LANE_LENGTH_M, _LANE_SPACING_M, _LANE_COUNT = 300, 25, 8  # The count is per searcher.
 _SPEED_M_PER_S = 1.25
 _HEAD_START_S = 540  # The first interim report has this much of the track.
 _METERS_PER_DEGREE = 111_200
@@ -34,7 +34,7 @@ def _convert_point(east_m: float, north_m: float) -> list[float]:
 
 
 def _locate_searcher(index: int, elapsed_s: float) -> list[float]:
-    """A searcher walks to the north edge, and then retraces its way."""
+    """Return the position of searcher `index`, which walks to the north edge and then back."""
     leg_m = _LANE_LENGTH_M + 2 * _LANE_SPACING_M
     total_m = _LANE_COUNT * leg_m - 2 * _LANE_SPACING_M
     lane, along_m = divmod(total_m - abs(elapsed_s * _SPEED_M_PER_S % (2 * total_m) - total_m), leg_m)
@@ -46,7 +46,7 @@ def _locate_searcher(index: int, elapsed_s: float) -> list[float]:
 async def _serve_fixes(
     index: int, start_s: int, _: asyncio.StreamReader, writer: asyncio.StreamWriter
 ) -> None:
-    """Answer as gpsd does. The fixes of the head start are sent at once."""
+    """Emulate gpsd. The fixes of the first `_HEAD_START_S` are sent immediately."""
     with closing(writer), suppress(OSError, asyncio.CancelledError):
         time_s = max(start_s, int(time.time()) - 2 * _HEAD_START_S)
         while True:

@@ -36,7 +36,7 @@ class _CpuSample(NamedTuple):
     process_id: int
     time_s: float
     running_s: float
-    runnable_s: float  # It waited for a core.
+    runnable_s: float  # Time spent waiting for a core.
 
 
 class ForkClient:
@@ -182,7 +182,7 @@ class SupervisedProcess:
             self._runnable_s += sample.runnable_s - previous.runnable_s
 
     def compute_cpu_shares(self) -> list[float]:
-        """Return the shares of the sampled time that it ran and that it waited for a core, if it has any."""
+        """Return the shares of the sampled time spent running and waiting for a core, if any was sampled."""
         return [t / self._measured_s for t in (self._running_s, self._runnable_s) if self._measured_s]
 
     def read_log_tail(self, line_count: int = 12) -> str:

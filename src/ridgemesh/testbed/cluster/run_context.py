@@ -1,4 +1,4 @@
-"""What every part of a run on one machine shares."""
+"""The objects that every part of a run on one machine shares."""
 
 from typing import NamedTuple
 
@@ -14,7 +14,7 @@ class RunContext(NamedTuple):
 
 
 def create_run_context(scenario: Scenario) -> RunContext:
-    """Call it in the event loop."""
+    """Create the context. Call it in the event loop."""
     lag_tolerance_s = RETUNING_LAG_TOLERANCE_S if scenario.radio.frequency_count > 1 else LAG_TOLERANCE_S
     scheduler = RealTimeScheduler(scenario.end_s, scenario.warmup_s, lag_tolerance_s)
     return RunContext(scenario, create_district(scenario), scheduler)

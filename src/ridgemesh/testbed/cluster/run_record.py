@@ -34,7 +34,7 @@ class RecordProcess:
         await self._worker.start_process(resources)
 
     def monitor_process(self, create_task: TaskFactory) -> None:
-        """Make an exception in the checker end the run at once."""
+        """Make an exception in the checker end the run immediately."""
         self._report = asyncio.ensure_future(self._worker.receive_result())
         create_task(self._report)
 
@@ -78,7 +78,7 @@ class _RunRecord:
         self._report_progress(self._monitor)
 
     def record_lost_nodes(self, names: list[str]) -> None:
-        """Count them as crashed, and their unreported sends as skipped."""
+        """Record `names` as crashed, and their unreported sends as skipped."""
         recorder, lost_names = self.recorder, set(names)
         for name in names:
             recorder.record_fault(name, "crash", is_active=True)

@@ -111,7 +111,7 @@ class ShardConnection:
             return
 
     async def send_heartbeats(self) -> None:
-        """Silence is counted in this end's own heartbeats, so that its own stall is not the peer's."""
+        """Count the timeout in this end's own heartbeats, so that a local stall is not blamed on the peer."""
         while not self._writer.is_closing():
             self.send_message(ShardMessageType.HEARTBEAT, self._loop.time())
             await asyncio.sleep(HEARTBEAT_INTERVAL_S)

@@ -14,7 +14,7 @@ from ridgemesh.testbed.sim.scheduler import Scheduler, VirtualScheduler, configu
 
 _Call = tuple[float, str, tuple[object, ...], dict[str, object]]  # Scenario time, method, arguments.
 _LAST_CALL = ""
-_FLUSH_INTERVAL_S = 0.02  # A write for each turn of the event loop would cost more than the calls.
+_FLUSH_INTERVAL_S = 0.02  # A write per event loop iteration would cost more than the calls.
 
 
 class MethodProxy:

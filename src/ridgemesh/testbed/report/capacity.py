@@ -53,7 +53,7 @@ class TrialRunner:
         document = create_document(options, self._district)
         scenario = parse_scenario(add_uplink(document, uplink) if uplink else document)
         if not (self._start and self._start.is_beginning_of(scenario)):
-            self._start = None  # This frees its memory first.
+            self._start = None  # Frees the old state before the new one is built.
             point = find_branch_point([scenario], options.warmup / 2)
             self._start = WarmStart(scenario, point, is_plain_tnc=False)
         return self._start.run_branch(scenario, partial(_finish_trial, options.load))

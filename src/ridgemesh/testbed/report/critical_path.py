@@ -73,7 +73,7 @@ class PathFinder:
         self._claims: set[tuple[PacketHistory, str]] = set()  # With the handheld, which shares an aggregate.
 
     def find_paths(self, records: Iterable[MessageHistory]) -> list[MessagePath]:
-        """Return those of the measured messages. The other `records` only claim their packets."""
+        """Return the paths of the measured messages. The other `records` only claim their packets."""
         paths = [MessagePath(record) for record in records if not record.event.is_callout]
         transits = [transit for path in paths for transit in self._list_transits(path)]
         for transit in sorted(transits, key=lambda t: (not t.is_complete, t.end_s, t.start_s)):
@@ -140,7 +140,7 @@ class PathFinder:
         self._claims.update((hop.history, name) for hop in hops for name in (origin, destination))
 
     def _find_open_hops(self, transit: _Transit) -> None:
-        """Follow the first packet that no other message has, as far as it got."""
+        """Follow the first unclaimed packet to its last reception."""
         handheld = transit.origin if self._has_role(transit.origin, Role.HANDHELD) else transit.destination
         histories = [
             history
@@ -263,7 +263,7 @@ class PathFinder:
     def _list_own_attempts(
         self, transit: _Transit, history: PacketHistory, sender: str, is_first: bool
     ) -> list[Attempt]:
-        """A node that is the first on the radio can also have sent other packets of the message in vain."""
+        """Return the attempts of `sender`. The first node on the radio may also have sent lost packets."""
         histories = {history}
         handheld = sender if sender == transit.origin else transit.destination
         for other in self._list_candidates(transit, handheld) if is_first else ():
@@ -317,7 +317,7 @@ class PathFinder:
         attempts: list[Attempt],
         is_sent: bool = True,
     ) -> None:
-        """Add the time for which `node` held the packet. `attempts` are those in it that were in vain."""
+        """Add the time for which `node` queued the packet. `attempts` are the failed ones in that time."""
         path, first_s = transit.path, attempts[0].start_s if attempts else end_s
         first_phase = "outbox" if phase == "first_hop" else phase
         if attempts or is_sent:

@@ -1,6 +1,6 @@
-"""Where and when the medium and the uplinks saw each packet of a message or a proof.
+"""Where and when the medium and the uplinks observed each packet of a message or a proof.
 
-Of a frame, this reads only its packets and their next hops, so it serves every mode of channel access.
+It reads only a frame's packets and their next hops, so it works for every channel access mode.
 """
 
 from bisect import bisect_right
@@ -63,7 +63,7 @@ class PacketHistory:
 
 
 class SightingLog:
-    """Holds everything from the end of the warm-up on."""
+    """Holds all observations after the warm-up."""
 
     def __init__(self, scenario: Scenario, short_addresses: dict[str, int]) -> None:
         self.flows: defaultdict[PacketFlow, list[PacketHistory]] = defaultdict(list)

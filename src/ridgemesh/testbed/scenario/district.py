@@ -72,7 +72,7 @@ class ScenarioDistrict:
 
 
 def create_district(scenario: Scenario, certified_names: Sequence[str] = ()) -> ScenarioDistrict:
-    """The members in `certified_names` are no founders."""
+    """The members in `certified_names` get certificates instead of entries in the founding roster."""
     random = create_random(scenario.seed, "district")
     authority = generate_identity(random)
     group_secret = random.randbytes(KEY_BYTES)

@@ -116,8 +116,8 @@ class Scenario:
     has_given_plan: bool = False  # The simulator gives the relays a plan of cells.
     loss_block_bytes: int | None = None  # A link's loss applies to each block of this size in a frame.
     modem: str | None = None  # A key of `MODEM_CLASSES`, which `radio` then describes.
-    uplinks: dict[str, UplinkParameters] = field(default_factory=dict)  # Those that differ from `backbone`.
-    has_breakdown: bool = False  # The report says where the time to proof goes.
+    uplinks: dict[str, UplinkParameters] = field(default_factory=dict)  # Overrides of `backbone`, by node.
+    has_breakdown: bool = False  # The report includes the breakdown of the time to proof.
     batteries: dict[Role, Battery] = field(default_factory=dict)  # Those that differ from the defaults.
 
     @property

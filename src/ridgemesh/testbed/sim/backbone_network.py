@@ -23,7 +23,7 @@ from ridgemesh.testbed.sim.scheduler import Scheduler
 
 LOAD_INTERVAL_S = 0.2
 SOCKET_BUFFER_BYTES = 256 * 1024
-# Those of the daemon's uplink: the kernel's, and the write buffer beyond which it drops packets.
+# The daemon's limits: the kernel's send buffer, and the write buffer beyond which it drops packets.
 SEND_BUFFER_BYTES = 32_768
 WRITE_BUFFER_BYTES = 4096
 # A stock hub drops a peer after this long in silence, or with full buffers.
@@ -168,7 +168,7 @@ class Connection:
 
     @property
     def unsent_bytes(self) -> float:
-        """What the client has written, and a limited uplink has not yet transmitted."""
+        """The bytes that the client has written, and a limited uplink has not yet transmitted."""
         return self._upstream.delay_line.unsent_bytes
 
     def send_bytes(self, data: bytes) -> None:

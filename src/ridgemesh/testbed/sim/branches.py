@@ -1,7 +1,7 @@
-"""Runs that share the simulation of their common beginning, by forking the process.
+"""Runs that share the simulation of their common prefix, by forking the process.
 
 Databases and keys cannot be pickled, so the state exists only in memory. A branch has exactly the trace of
-the same scenario run whole. journal/simulator-speed.md has the gain.
+the same scenario run without forking. journal/simulator-speed.md has the gain.
 """
 
 import math
@@ -35,7 +35,7 @@ class BranchPoint(NamedTuple):
 
 
 def get_settings_key(scenario: Scenario) -> str:
-    """Return a value that is equal for the scenarios that can share a beginning."""
+    """Return a value that is equal for the scenarios that can share a prefix."""
     return repr(replace(scenario, events=[]))
 
 

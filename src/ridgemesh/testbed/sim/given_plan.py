@@ -111,7 +111,7 @@ class GivenPlanInstaller:
             for host in self._hosts.values()
             if isinstance(host.node, RouterNode)
         ]
-        effective_s = max(mesh_times_s, default=0) + NOTICE_S  # The oldest timebase prevails.
+        effective_s = max(mesh_times_s, default=0) + NOTICE_S  # The oldest timebase wins.
         self.shares = create_given_plan(self._scenario, self._short_addresses, effective_s).shares
         for name in self._hosts:
             self.install_share(name)

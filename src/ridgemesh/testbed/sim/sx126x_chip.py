@@ -73,7 +73,7 @@ class EmulatedSx126x:
         self.busy_s = _BOOT_S
 
     def wait(self, duration_s: float) -> None:
-        """Let time pass for the host. BUSY is high while `busy_s` is positive."""
+        """Advance the host's time by `duration_s`. BUSY is high while `busy_s` is positive."""
         self.elapsed_s += duration_s
         self.busy_s = max(0.0, self.busy_s - duration_s)
 
@@ -156,7 +156,7 @@ class EmulatedSx126x:
         self.busy_s = _CALIBRATION_S + self._start_oscillator()
 
     def _start_oscillator(self) -> float:
-        """Return the time that it needs."""
+        """Start the oscillator, and return its start-up time in seconds."""
         if _TCXO not in self._settings:
             self._errors |= _OSCILLATOR_ERROR
         return int.from_bytes(self._settings.get(_TCXO, b"")[1:]) * _TIMER_STEP_S

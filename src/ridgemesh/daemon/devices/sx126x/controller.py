@@ -1,4 +1,4 @@
-"""What a modem's firmware would do: the frame queue, p-persistent CSMA, retuning and supervision."""
+"""The functions of a modem's firmware: the frame queue, p-persistent CSMA, retuning and supervision."""
 
 import math
 from collections import deque
@@ -104,7 +104,7 @@ class Sx126xController:
         airtime_s = self._parameters.get_airtime_s(len(frame))
         timeout_s = _TRANSMISSION_TIMEOUT_FACTOR * airtime_s + _TRANSMISSION_TIMEOUT_S_MIN
         self._chip.start_transmission(frame, timeout_s)
-        # The host may have been paused since `now_s`, so its own deadline leaves more room than the chip's.
+        # The host may have been paused since `now_s`, so its deadline is later than the chip's.
         self._transmission_deadline_s = now_s + timeout_s + CHECK_INTERVAL_S
 
     def _handle_interrupts(self, now_s: float) -> None:
@@ -122,7 +122,7 @@ class Sx126xController:
         raise OSError(f"SX126x's interrupt flags are still set after {_INTERRUPT_READ_COUNT_MAX} reads")
 
     def _handle_reception_flags(self, flags: Interrupt, now_s: float) -> None:
-        """Noise can look like a preamble, so each flag holds the carrier only until the next one is due."""
+        """Noise can resemble a preamble, so each flag marks the carrier busy only until the next is due."""
         if flags & (Interrupt.CRC_ERROR | Interrupt.HEADER_ERROR):
             self.error_count += 1
         if flags & Interrupt.RX_DONE and not flags & Interrupt.CRC_ERROR:
