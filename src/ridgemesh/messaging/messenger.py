@@ -12,6 +12,7 @@ from ridgemesh.core.radio_packet import CUSTODY_KINDS, Packet, PacketKind
 from ridgemesh.core.sizes import ADDRESS_BYTES
 from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES, Member, Role
 from ridgemesh.custody.coordinator import CoordinatorCustody
+from ridgemesh.custody.expiry import suspend_expiries
 from ridgemesh.messaging.clock import CHECKPOINT_INTERVAL_S, CLOCK_STEP_MIN_S
 from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.delivery.abbreviations import REJECTION
@@ -259,8 +260,8 @@ class Messenger:
     def receive_member_packet(self, packet: Packet, now_s: float) -> None:
         """Handle a MESSAGE, PROOF or GROUP packet, or at a coordinator one of `CUSTODY_KINDS`."""
         with self.count_errors():
-            if packet.is_emergency and self.context.roster is not None:
-                self.context.roster.suspend_expiry(packet.source)
+            if self.context.roster is not None:
+                suspend_expiries(packet, self.context.roster)
             if self.custody and packet.kind in CUSTODY_KINDS:
                 self.custody.receive_packet(packet, now_s)
             elif packet.kind == PacketKind.PROOF:
@@ -519,7 +520,7 @@ class Messenger:
                 f"recipient {member.call_sign!r} is a {member.role.name.lower()} and has no inbox"
             )
         if member is None and self.context.is_revoked(recipient):
-            raise InputError(f"recipient {recipient.hex()} is revoked")
+            raise InputError(f"recipient {recipient.hex()} is revoked, or is a guest that has expired")
         return member is None
 
     @contextmanager

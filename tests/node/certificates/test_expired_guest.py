@@ -1,9 +1,10 @@
 """The emergencies of a guest whose admission has expired."""
 
 import pytest
+from support.canyon import submit_message, wait_for_delivery
 from support.certificates import CertifiedDistrict
 from support.membership import assert_text_is_delivered, list_alerts
-from support.simulation import call_node
+from support.simulation import call_node, create_chain
 
 from ridgemesh.core.payloads import COMMAND_ADDRESS
 from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
@@ -56,6 +57,19 @@ def test_sos_is_shown_and_every_coordinator_can_answer(is_restarted):
     simulation.advance_time(400)
     assert node.get_status(message_id) is MessageStatus.FAILED
     assert "Only its SOS" in district.get_admission("handheld0")["text"]
+
+
+@pytest.mark.parametrize("guest_name", ["handheld0", "handheld1"], ids=["forwarder", "sender"])
+@pytest.mark.parametrize("delay_s", [0, 300])
+def test_sos_from_a_dead_zone_is_proven_and_answered(guest_name, delay_s):
+    links = [[*link[:3], 0] for link in create_chain("gateway0", "relay0", "handheld0", "handheld1")]
+    district, _, _ = create_expired_guest(guest_name, links=links)
+    simulation, sender = district.simulation, district.nodes["handheld1"]
+    simulation.advance_time(delay_s)
+    wait_for_delivery(simulation, sender, submit_message(simulation, sender, "sos"), 180)
+
+    coordinator = district.nodes["coordinator0"]
+    wait_for_delivery(simulation, coordinator, coordinator.send_text(sender.address, "Coming"), 600)
 
 
 def test_revocation_ends_the_emergencies():

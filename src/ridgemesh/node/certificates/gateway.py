@@ -6,11 +6,12 @@ from contextlib import suppress
 from ridgemesh.backbone.member_channel import MessageType
 from ridgemesh.core.errors import InputError, MalformedPacketError, StorageError
 from ridgemesh.core.payloads import COMMAND_ADDRESS
-from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
+from ridgemesh.core.radio_packet import CUSTODY_KINDS, UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.crypto.certificate import CertificateError, parse_certificate
 from ridgemesh.crypto.certificate_store import compute_fingerprint
 from ridgemesh.crypto.identity import KEY_BYTES, verify_signature
 from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES, Member, Role
+from ridgemesh.custody.expiry import suspend_expiries
 from ridgemesh.node.certificates.packets import (
     HINT_COUNT_MAX,
     CallSignLookup,
@@ -67,11 +68,10 @@ class CertifiedGatewayNode(CertifiedRouterNode, GatewayNode):
                 elif role in ROUTER_ROLES and isinstance(payload, Distress):
                     self._receive_distress(packet.source, payload, now_s)
             return True
-        if roster.is_expired(packet.source):
-            if packet.is_emergency:
-                roster.suspend_expiry(packet.source)
-            if roster.get_member(packet.source) and not self._admit_expired_packet(packet, now_s):
-                return True
+        suspend_expiries(packet, roster)
+        is_suspended = roster.is_expired(packet.source) and roster.get_member(packet.source)
+        if is_suspended and not self._admit_expired_packet(packet, now_s):
+            return True
         listed = parse_addresses(packet.payload) if packet.kind is PacketKind.ATTACH else ()
         for address in filter(self._is_unadmitted, sorted({packet.source, *listed})):
             verdict = CertificateVerdict(
@@ -89,12 +89,12 @@ class CertifiedGatewayNode(CertifiedRouterNode, GatewayNode):
         return is_accepted
 
     def _admit_expired_packet(self, packet: Packet, now_s: float) -> bool:
-        """After an emergency, an expired guest can also confirm messages and write to command."""
+        """After an emergency, an expired guest can also confirm messages, forward and write to command."""
         is_for_command = (
             packet.destination == COMMAND_ADDRESS
             or self._roster.get_role(packet.destination) is Role.COORDINATOR
         )
-        is_allowed = packet.kind in (PacketKind.ATTACH, PacketKind.PROOF) or (
+        is_allowed = packet.kind in (PacketKind.ATTACH, PacketKind.PROOF, *CUSTODY_KINDS) or (
             packet.kind is PacketKind.MESSAGE and (packet.is_emergency or is_for_command)
         )
         # Routine packets leave half of the burst to emergencies.
