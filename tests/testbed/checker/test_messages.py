@@ -122,3 +122,22 @@ def test_outcome_of_a_private_message_at_another_coordinator_is_a_violation():
     simulation.runner.recorder.record_delivery("coordinator1", record.message_id, proof)
     expected_violation = "P2", "coordinator1", "message 0 had an outcome reported by another node"
     assert list_violations(simulation) == [expected_violation]
+
+
+@pytest.mark.parametrize(
+    ("event", "statement", "promise", "expected_detail"),
+    [
+        (REPORT, "DELETE FROM outbox", "P2", "is missing from the outbox"),
+        (REPORT, "UPDATE outbox SET signature = NULL", "P1", "was delivered, but its proof is not stored"),
+        (
+            REPORT | {"expiry_s": 1},
+            "UPDATE outbox SET status = 'pending'",
+            "P2",
+            "failed, but is stored as pending",
+        ),
+    ],
+)
+def test_audit_compares_the_sender_s_disk_with_its_events(event, statement, promise, expected_detail):
+    simulation, _ = simulate_event(event)
+    simulation.nodes["handheld0"].host.database.execute(statement)
+    assert list_violations(simulation) == [(promise, "handheld0", f"message 0 {expected_detail}")]
