@@ -14,6 +14,8 @@ from ridgemesh.backbone.packet import BackbonePacket, Context
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.core.payloads import PREFIX_BYTES, LinkData, PathAnnounce
 from ridgemesh.core.radio_packet import Packet, PacketKind
+from ridgemesh.crypto.certificate import parse_certificate
+from ridgemesh.crypto.identity import Identity
 from ridgemesh.crypto.roster import Role
 from ridgemesh.node.config import ROUTER_ROLES
 from ridgemesh.radio.wire.frame import extract_packets, parse_frame
@@ -72,6 +74,14 @@ class BoundaryChecker:
         self._load_targets: dict[bytes, str | None] = {compute_marker(None): None}  # By marker.
         # By frame of a gateway: the destination and content of each packet that it completes.
         self._frame_contents: dict[bytes, set[tuple[int, bytes]]] = {}
+
+    def record_guest(self, name: str, identity: Identity, certificate: bytes) -> None:
+        """Note that the handheld `name` runs with `identity` from now on, as the guest of `certificate`."""
+        district = self._context.district
+        district.roster.store_certificate(certificate)
+        district.identities[name] = identity
+        district.short_addresses[name] = parse_certificate(certificate).member.short_address
+        self._replies.contacts.add_handheld(name)
 
     def record_flood(self, event: FloodEvent) -> None:
         if target := event.target:

@@ -47,9 +47,11 @@ class ContactLog:
         self.mention_times_s: dict[tuple[str, str], float] = {}
         self.radio_payloads: defaultdict[str, set[bytes]] = defaultdict(set)  # By decoding gateway.
         self._scheduler = context.scheduler
-        district, handhelds = context.district, context.scenario.get_names(Role.HANDHELD)
-        self._names = {district.short_addresses[name]: name for name in handhelds}
-        self._handhelds = {district.identities[name].address: key for key, name in self._names.items()}
+        self._district = context.district
+        self._names: dict[int, str] = {}  # Of handhelds, by short address.
+        self._handhelds: dict[bytes, int] = {}  # Their short addresses, by address.
+        for name in context.scenario.get_names(Role.HANDHELD):
+            self.add_handheld(name)
         self._requesters: dict[bytes, int] = {}  # By reply address; heard on the radio.
         # The same by decoding gateway, because two handhelds can request one path at the same time.
         self._local_requesters: dict[tuple[str, bytes], int] = {}
@@ -58,6 +60,11 @@ class ContactLog:
         self._servers: dict[int, tuple[str, float]] = {}
         self.closed_link_count = 0  # Of packets that would be replies, had their link not been closed.
         self._closed_links: set[tuple[str, int, bytes]] = set()  # Decoding gateway, handheld and id prefix.
+
+    def add_handheld(self, name: str) -> None:
+        short_address = self._district.short_addresses[name]
+        self._names[short_address] = name
+        self._handhelds[self._district.identities[name].address] = short_address
 
     def record_link_close(self, gateway: str, handheld: int, link_prefix: bytes) -> None:
         """The close of a pending link is seen only on the radio, because it has no key for the backbone."""

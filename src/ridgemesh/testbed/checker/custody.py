@@ -20,7 +20,6 @@ class CustodyChecker:
     def __init__(self, context: CheckContext) -> None:
         self._context = context
         self._roster = context.district.roster
-        self._names = {address: name for name, address in context.district.short_addresses.items()}
         # What each gateway has decoded by radio: bundles with their depositors by key, and messages' ends.
         self._deposits: defaultdict[str, dict[bytes, tuple[Bundle, set[int]]]] = defaultdict(dict)
         self._conversations: set[tuple[str, int, int]] = set()
@@ -55,7 +54,9 @@ class CustodyChecker:
                 self._forwarded_times_s[gateway, bundle.key] = now_s
                 if packet.source == context.district.short_addresses[gateway]:
                     self._check_custody(gateway, bundle)
-            elif self._names.get(packet.destination) == gateway and is_bundle_valid(bundle, self._roster):
+            elif packet.destination == context.district.short_addresses[gateway] and is_bundle_valid(
+                bundle, self._roster
+            ):
                 self._record_proof(gateway, bundle, self._roster.get_role(packet.source))
 
     def check_transmission(self, gateway: str, packet: Packet) -> bool:
@@ -115,8 +116,9 @@ class CustodyChecker:
         if self._transmitted_times_s.get(proof.id_prefix, -1) >= forwarded_s:
             return
         has_path = all(
-            context.topology.has_path(self._names[depositor], gateway, forwarded_s, now_s)
-            for depositor in depositors
+            context.topology.has_path(name, gateway, forwarded_s, now_s)
+            for name, address in context.district.short_addresses.items()
+            if address in depositors
         )
         was_down = context.was_interrupted(gateway, forwarded_s - RECONNECTION_S, now_s, *INTERRUPTIONS)
         if has_path and not was_down and not context.was_hub_down(gateway, forwarded_s, now_s):
