@@ -7,6 +7,7 @@ import json
 import math
 import sys
 from collections import Counter, defaultdict
+from functools import cache
 from hashlib import sha256
 from pathlib import Path
 from statistics import median
@@ -14,13 +15,25 @@ from statistics import median
 from signatures import verify_proof
 
 LOAD_MARKER = sha256(b"ridgemesh load marker").hexdigest()[:16]
+KEY_BYTES_MAX = 2048  # Keys and constants are buffers outside the arena.
 SOS_LIMIT_S = 180
+ALERT_STATES = {"acknowledge": "acknowledged", "cancel": "cancelled", "close": "closed"}
 EXPIRY_MARGIN_S = 5
+RECONNECTION_S = 64  # After connecting, a coordinator may wait this long before it fails a peer's order.
+SINGLE_COPY_PREFIX = b"ridgemesh single copy proof 1".hex()
 PROVEN_STATUSES = ("delivered", "received")
 
 
 def get_content(row):
-    return row["text"] if "text" in row else [round(row["location"][key], 5) for key in ("lat", "lon")]
+    location = row.get("location") and [round(row["location"][key], 5) for key in ("lat", "lon")]
+    return row.get("text"), location
+
+
+def list_signed_statements(proof, message_id):
+    """Return what a member may sign for `message_id`, in hexadecimal."""
+    if "scheme" in proof:
+        return [b"ridgemesh proof share 1".hex() + message_id[:32]]
+    return [b"ridgemesh proof 1".hex() + message_id, SINGLE_COPY_PREFIX + message_id]
 
 
 class Checker:
@@ -36,11 +49,23 @@ class Checker:
         self.violations, self.notes, self.summary = {}, {}, {}
         self.tables = defaultdict(dict)  # The latest rows, by node name, disk number and table.
         self.last_disks = {entry["node"]: entry["disk"] for entry in entries}
-        self.sends = {
-            entry["response"]["message_id"]: entry
+        self.accepted_sends = [
+            entry | {"body": {"to": "command"} | entry["body"]}
             for entry in self.entries["response"]
-            if entry["path"] == "/outbox" and entry["code"] == 200
+            if entry["path"] in ("/outbox", "/markers") and entry["code"] == 200
+        ]
+        self.sends = {entry["response"]["message_id"]: entry for entry in reversed(self.accepted_sends)}
+        self.request_times_s = {
+            entry["body"].get("idempotency_key"): entry["at_s"] for entry in reversed(self.entries["request"])
         }
+        self.revoked_names = {name for entry in self.entries["revocation_started"] for name in entry["names"]}
+        self.guest_expiries_s = {
+            entry["node"]: entry["expires_at_s"] for entry in self.entries["guest_expiry"]
+        }
+        self.membership_ends_s = self.guest_expiries_s | {
+            name: entry["at_s"] for entry in self.entries["revocation_started"] for name in entry["names"]
+        }
+        self.current_coordinators = [name for name in self.coordinators if name not in self.revoked_names]
 
     def get_time_s(self, at_s):
         return round(at_s - self.header["at_s"], 1)
@@ -53,7 +78,7 @@ class Checker:
 
     def get_last_rows(self, name, table):
         rows = self.tables[name, self.last_disks[name], table]
-        return rows if table == "sos" else {row["message_id"]: row for row in rows.values()}
+        return rows if table in ("sos", "views") else {row["message_id"]: row for row in rows.values()}
 
     def check_samples(self):
         """Replay each disk's rows. None may vanish, change its content or outcome, or outlive its expiry."""
@@ -66,17 +91,29 @@ class Checker:
                     if row is None:
                         self.add_violation("P1/P2", name, key, f"{table} lost {rows.pop(key)}", at_s)
                         continue
-                    if table != "sos":
+                    if table in ("inbox", "outbox"):
                         self.check_row_change(name, rows.get(key, row), row, at_s)
                     rows[key] = row
             if (sample["incident_log"] or {}).get("state") == "catching_up":
                 continue
+            is_reconnecting = any(
+                0 <= at_s - end_s < RECONNECTION_S for end_s in self.list_reconnections_s(name)
+            )
             for row in self.tables[name, sample["disk"], "outbox"].values():
+                if row["pending_reason"] == "standby" and is_reconnecting:
+                    continue
                 if row["status"] == "pending" and sample["started_at_s"] > row["expires_at_s"]:
                     key = sample["daemon"]["process_id"], row["message_id"]
                     if sample["started_at_s"] - overdue_since_s.setdefault(key, at_s) > EXPIRY_MARGIN_S:
                         detail = f"{row['pending_reason']} {at_s - row['expires_at_s']:.0f} s after expiry"
                         self.add_violation("P2", name, row["message_id"], detail, at_s)
+
+    @cache  # noqa: B019
+    def list_reconnections_s(self, name):
+        """Return the ends of the faults that make the coordinator `name` connect again."""
+        return [
+            e["at_s"] for e in self.entries["fault_ended"] if e["node"] == name or e["node"] not in self.roles
+        ]
 
     def check_row_change(self, name, previous, row, at_s):
         message_id, status = row["message_id"], row.get("status")
@@ -85,7 +122,9 @@ class Checker:
         is_replaced_failure = row.get("is_shared") and (previous["status"], status) == ("failed", "delivered")
         if previous.get("status") not in (status, "pending") and not is_replaced_failure:
             self.add_violation("P2", name, message_id, f"{previous['status']} became {status}", at_s)
-        if status == "failed" and at_s < row["expires_at_s"] - 0.5:
+        is_author_revoked = (row.get("sent_by") or name).removesuffix(" (revoked)") in self.revoked_names
+        is_void = is_author_revoked and bool(self.revoked_names & self.list_void_names(at_s))
+        if status == "failed" and at_s < row["expires_at_s"] - 0.5 and not is_void:
             self.add_violation("P2", name, message_id, "failed before its expiry", at_s)
 
     def list_rows(self, expected_table):
@@ -106,12 +145,11 @@ class Checker:
                 continue
             recipient, signer = self.names.get(row["recipient"]), self.signers.get(proof["public_key"])
             is_lxmf = "outsider" in (self.roles[name], self.roles.get(recipient))
-            prefix = b"ridgemesh proof share 1" if "scheme" in proof else b"ridgemesh proof 1"
-            expected_bytes = prefix.hex() + message_id[: 32 if "scheme" in proof else None]
+            statements = list_signed_statements(proof, message_id)
             conditions = {
                 "invalid signature": verify_proof(proof),
                 "wrong signer": signer in ([recipient] if recipient else self.coordinators),
-                "proof is not bound to the id": is_lxmf or proof["signed_bytes"] == expected_bytes,
+                "proof is not bound to the id": is_lxmf or proof["signed_bytes"] in statements,
                 "proof serves two messages": subjects.setdefault((signer, proof["signed_bytes"]), message_id)
                 == message_id,
                 "signer never stored it": (signer, message_id) in holders,
@@ -159,9 +197,14 @@ class Checker:
 
     def check_sends(self):
         outcomes, delays_s = Counter(), []
-        responses = [entry for entry in self.entries["response"] if entry["path"] == "/outbox"]
-        if len(responses) != len(self.sends):
-            self.add_violation("P1", "", "ids", f"{len(responses)} sends have {len(self.sends)} ids")
+        keys = {
+            (entry["body"]["idempotency_key"], entry["disk"], entry["response"]["message_id"])
+            for entry in self.accepted_sends
+        }
+        if len({key[:2] for key in keys}) != len(keys):
+            self.add_violation("API", "", "ids", "a repeated idempotency key has returned another message")
+        if len({(key[0], key[2]) for key in keys}) != len(self.sends):
+            self.add_violation("P1", "", "ids", "two requests have one message id")
         for message_id, send in self.sends.items():
             name, body = send["node"], send["body"]
             if send["disk"] != self.last_disks[name]:
@@ -169,11 +212,13 @@ class Checker:
                 continue
             row = self.get_last_rows(name, "outbox").get(message_id, {"status": "missing"})
             outcomes[row["status"]] += 1
-            if row["status"] in ("missing", "pending"):
-                self.add_violation("P2", name, message_id, f"{row['status']} at the end")
+            if row["status"] == "missing":
+                self.add_violation("P2", name, message_id, "missing at the end")
+            elif row["status"] == "pending":  # `check_samples` has judged its expiry.
+                continue
             elif row["status"] != "failed":
                 delays_s.append(row["proof"]["proven_at_s"] - send["at_s"] if row["proof"] else 0)
-            elif body["expiry_s"] > 200:
+            elif body["expiry_s"] > 200 and not self.is_failure_expected(send):
                 route = f"{name} to {self.names.get(body['to'], 'command')}"
                 self.notes[message_id] = (
                     f"{route} at {self.get_time_s(send['at_s'])} s failed after {body['expiry_s']} s"
@@ -183,29 +228,41 @@ class Checker:
             "time_to_proof_s": [round(f(delays_s or [0]), 1) for f in (median, max)],
         }
 
+    def is_failure_expected(self, send):
+        return False
+
     def check_replication(self):
         """Whatever one coordinator shares at the end, all hold, and each order has one outcome."""
         inboxes, outboxes = (
-            [self.get_last_rows(n, table) for n in self.coordinators] for table in ("inbox", "outbox")
+            [self.get_last_rows(n, table) for n in self.current_coordinators] for table in ("inbox", "outbox")
         )
-        for message_id in {key for rows in inboxes for key, row in rows.items() if row["is_to_command"]}:
+        proven_ids = {
+            row["message_id"]
+            for name, _, row in self.list_rows("outbox")
+            if row["recipient"] not in self.names
+            and row["proof"]
+            and not row["proof"]["signed_bytes"].startswith(SINGLE_COPY_PREFIX)
+        }
+        self.summary["proven_command_message_count"] = len(proven_ids)
+        shown_ids = {key for rows in inboxes for key, row in rows.items() if row["is_to_command"]}
+        for message_id in proven_ids | shown_ids:
             if not all(message_id in rows for rows in inboxes):
                 self.add_violation("log", "", message_id, "a message to command is missing at a coordinator")
         replica_names = defaultdict(set)
         for name, _, row in self.list_rows("outbox"):
-            if name in self.coordinators and row["is_shared"]:
+            if name in self.current_coordinators and row["is_shared"]:
                 replica_names[row["message_id"]].add(name)
         outcomes = Counter()
         for message_id, names in replica_names.items():
             statuses = {rows.get(message_id, {"status": "missing"})["status"] for rows in outboxes}
             if statuses == {"missing"} and len(names) == 1:
                 statuses = {"lost with its only disk"}
-            elif statuses not in ({"delivered"}, {"failed"}):
+            elif len(statuses) > 1 or statuses == {"missing"}:
                 self.add_violation("order", "", message_id, f"the coordinators report {statuses}")
             outcomes["/".join(sorted(statuses))] += 1
         self.summary["orders"] = outcomes
         logs = {sample["node"]: sample["incident_log"] for sample in self.entries["sample"]}
-        if len({logs[name]["digest"] for name in self.coordinators}) > 1:
+        if len({logs[name]["digest"] for name in self.current_coordinators}) > 1:
             self.add_violation("log", "", "digest", "the coordinators' logs differ at the end")
 
     def list_times_s(self, kind, name):
@@ -232,30 +289,60 @@ class Checker:
                 measured_disks.add(disk)
                 yield start_s, shown_s - start_s
 
+    def get_alert_start_s(self, send):
+        """Return the time from which a starting coordinator must show the alert of `send`."""
+        return send["at_s"]
+
+    def check_alert_states(self, send, notice_id):
+        """The final state follows from the confirmed answers, apart from one that has no proof yet."""
+        names = send["node"], *self.current_coordinators
+        alerts = {name: self.get_last_rows(name, "sos").get(notice_id, {}) for name in names}
+        states = {name: alert.get("state") for name, alert in alerts.items()}
+        expected_states = dict.fromkeys(names, "open")
+        for entry in self.entries["response"]:
+            if entry["path"].startswith(f"/sos/{notice_id}/") and entry["code"] == 200:
+                state = ALERT_STATES[entry["path"].rpartition("/")[2]]
+                own_end, other_end = (names[:1], names[1:])[:: 1 if entry["node"] == send["node"] else -1]
+                is_proven = any(d["proven_at_s"] for d in alerts[own_end[0]].get("update_deliveries", ()))
+                has_arrived = is_proven or states[other_end[0]] == state
+                expected_states |= dict.fromkeys(own_end + other_end * has_arrived, state)
+                if not has_arrived:
+                    self.notes[notice_id] = f"the answer to the SOS of {send['node']} is not delivered"
+        if states != expected_states:
+            self.add_violation("SOS", send["node"], notice_id, f"final {states=}")
+        for name, alert in alerts.items():
+            if alert and alert["text"] != send["body"]["text"]:
+                self.add_violation("SOS", name, notice_id, f"has the text {alert['text']!r}")
+
     def check_alerts(self):
         delays_s = []
-        for send in (entry for entry in self.entries["response"] if entry["path"] == "/sos"):
+        for send in (e for e in self.entries["response"] if e["path"] == "/sos" and e["code"] == 200):
             notice_id = send["response"]["notice_id"]
             is_open = not any(
                 entry["path"].startswith(f"/sos/{notice_id}/") for entry in self.entries["request"]
             )
-            for name in self.coordinators if is_open else ():
-                for start_s, delay_s in self.measure_alert_delays(name, notice_id, send["at_s"]):
+            for name in self.current_coordinators if is_open else ():
+                for start_s, delay_s in self.measure_alert_delays(
+                    name, notice_id, self.get_alert_start_s(send)
+                ):
                     delays_s.append(round(delay_s, 1))
                     if delay_s > SOS_LIMIT_S:
                         detail = f"alert of {send['node']} shown after {delay_s:.0f} s"
                         self.add_violation("SOS", name, f"{notice_id} {start_s}", detail, start_s)
-            names = send["node"], *self.coordinators
-            states = {name: self.get_last_rows(name, "sos").get(notice_id, {}).get("state") for name in names}
-            if len(set(states.values())) > 1:
-                self.add_violation("SOS", send["node"], notice_id, f"final {states=}")
+            self.check_alert_states(send, notice_id)
         self.summary["sos_delays_s"] = sorted(delays_s)
+
+    def list_void_names(self, at_s):
+        """Return the devices that are revoked or expired at `at_s`."""
+        return {name for name, end_s in self.membership_ends_s.items() if end_s < at_s}
 
     def check_gateways(self, frames):
         states = [s for s in self.entries["sample"] if self.roles[s["node"]] in ("relay", "gateway")]
         for sample in states:
             if (size_bytes := sample["state"]["allocated_bytes"]) > 65536:
                 self.add_violation("P3", sample["node"], "arena", f"{size_bytes=}", sample["at_s"])
+            if (size_bytes := sample["state"]["buffer_bytes"]) > 65536 + KEY_BYTES_MAX:
+                self.add_violation("P3", sample["node"], "buffers", f"{size_bytes=}", sample["at_s"])
         self.summary["buffer_bytes_max"] = max(sample["state"]["buffer_bytes"] for sample in states)
         for frame in frames:
             if LOAD_MARKER in frame["frame"]:
@@ -269,7 +356,7 @@ class Checker:
         for entry in self.entries["admissions"]:
             counts[entry["content"]] += 1
             counts["addresses"] += sum(admission["is_admitted"] for admission in entry["before"].values())
-            if names := entry["missing_names"]:
+            if names := sorted(set(entry["missing_names"]) - self.list_void_names(entry["at_s"])):
                 detail = f"{names} not admitted after {entry['delay_s']:.0f} s, disk {entry['content']!r}"
                 self.add_violation("P5", entry["node"], str(entry["at_s"]), detail, entry["at_s"])
         self.summary |= {"frame_count": len(frames), "gateway_restarts": counts}
@@ -303,8 +390,12 @@ def read_run(directory):
     return entries, [event for event in trace if event["event"] == "transmitted"]
 
 
-if __name__ == "__main__":
+def main(checker_class=Checker):
     entries, frames = read_run(Path(sys.argv[1]))
-    result = Checker(entries).check_record(frames)
+    result = checker_class(entries).check_record(frames)
     print(json.dumps(result, indent=1))
     sys.exit(bool(result["violations"]))
+
+
+if __name__ == "__main__":
+    main()

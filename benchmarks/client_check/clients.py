@@ -9,12 +9,14 @@ from contextlib import closing, suppress
 POLL_INTERVAL_S = 3
 PAGE_SIZE = 200
 REQUEST_TIMEOUT_S = 60
+STATUS_SECTIONS = "daemon", "state", "incident_log", "backbone", "membership", "custody"
 REQUEST_ERRORS = (OSError, EOFError, ValueError, IndexError)
 
 
 class Clients:
     def __init__(self, cluster, record_file):
         self.disk_numbers = Counter()  # By node name; it increases when the disk is replaced.
+        self.view_paths = defaultdict(list)  # By node name: further GET routes to record when they change.
         self._cluster, self._record_file = cluster, record_file
         self._rows = defaultdict(dict)
 
@@ -78,6 +80,7 @@ class Clients:
             tables = {mailbox: await self._list_mailbox(name, mailbox) for mailbox in ("outbox", "inbox")}
         if role in ("handheld", "coordinator"):
             tables["sos"] = {row["notice_id"]: row for row in (await self.get_object(name, "/sos"))["alerts"]}
+        tables["views"] = {path: await self.get_object(name, path) for path in self.view_paths[name]}
         if disk_number != self.disk_numbers[name]:
             return
         changes = {}
@@ -85,7 +88,10 @@ class Clients:
             previous, self._rows[name, disk_number, table] = self._rows[name, disk_number, table], rows
             changed_keys = [key for key in previous | rows if previous.get(key) != rows.get(key)]
             changes[table] = {key: rows.get(key) for key in changed_keys}
-        sections = {key: status.get(key) for key in ("daemon", "state", "incident_log", "backbone")}
+        sections = {key: status.get(key) for key in STATUS_SECTIONS}
+        sections["cell"] = status.get("radio", {}).get("cell")
+        if sections["state"]:
+            del sections["state"]["tables"]
         self.write_entry("sample", name, started_at_s=started_at_s, changes=changes, **sections)
 
     async def poll_node(self, name, role):

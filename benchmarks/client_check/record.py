@@ -29,6 +29,11 @@ from ridgemesh.testbed.scenario.model import parse_scenario
 
 RIDGEMESH = [sys.executable, "-m", "ridgemesh"]
 WARMUP_S, SHIFT_COUNT, DRAIN_S = 90, 4, 270
+PLANNING_S = 270  # With several frequencies, this precedes time 0, so that cells start before the faults.
+
+
+def get_lead_time_s(options):
+    return PLANNING_S * (options.frequencies > 1)
 
 
 class Hubs:
@@ -56,17 +61,23 @@ class Hubs:
 class Workload:
     EMERGENCY_SHARE = 0.04
 
+    @classmethod
+    def adapt_scenario(cls, document):
+        return document
+
     def __init__(self, cluster, hubs, document, options, record_file, tasks):
         self.cluster, self.hubs, self.options, self.tasks = cluster, hubs, options, tasks
         self.clients = Clients(cluster, record_file)
         self.roles = {node["name"]: node["role"] for node in document["nodes"]}
+        self.identities = dict(cluster.district.identities)
         self.random = Random(f"{options.seed}/workload")
-        self.origin_s = time.time()
+        self.origin_s = time.time() + get_lead_time_s(options)
         self.load_end_s = WARMUP_S + SHIFT_COUNT * options.shift_s
         self.faulty_names, self.off_duty_names = set(), set()
         self.sos_senders, self.snapshot_names = set(), set()
         self.background_tasks = []
         self.request_count = 0
+        self.header_fields = {}
         self.silent_name = self.list_names("handheld")[-1]  # It never runs, so the radio never mentions it.
 
     def list_names(self, *roles):
@@ -77,11 +88,16 @@ class Workload:
             name for name in self.list_names(*roles) if name not in self.faulty_names | self.off_duty_names
         ]
 
+    def select_idle_handheld(self):
+        return self.random.choice(
+            [n for n in self.list_running_names("handheld") if n not in self.sos_senders]
+        )
+
     def get_time_s(self):
         return time.time() - self.origin_s
 
     def get_address(self, name):
-        return self.cluster.district.identities[name].address.hex()
+        return self.identities[name].address.hex()
 
     def start_task(self, coroutine):
         self.background_tasks.append(self.tasks.create_task(coroutine))
@@ -222,7 +238,7 @@ class Workload:
 
     async def send_load(self, texts):
         random = Random(f"{self.options.seed}/load")
-        await self.sleep_until(WARMUP_S / 2)
+        await asyncio.sleep(WARMUP_S / 2)
         while self.get_time_s() < self.load_end_s:
             handheld, other = random.sample(self.list_running_names("handheld"), 2)
             coordinator = random.choice(self.list_running_names("coordinator") or [None])
@@ -270,9 +286,7 @@ class Workload:
             self.random.uniform(0.1, 0.85) for _ in range(self.options.sos_count * (index < 3))
         ):
             await self.sleep_until(start_s + share * shift_s)
-            name = self.random.choice(
-                [n for n in self.list_running_names("handheld") if n not in self.sos_senders]
-            )
+            name = self.select_idle_handheld()
             self.sos_senders.add(name)
             request = self.clients.post_request(
                 name, "/sos", text=f"Injury {name}", idempotency_key=self.create_key()
@@ -283,9 +297,7 @@ class Workload:
         if index == 2:
             self.start_task(self.clients.post_request(alerts[0][0], f"{alerts[0][1]}/cancel"))
         await self.sleep_until(start_s + shift_s - 25)
-        absent = self.random.choice(
-            [n for n in self.list_running_names("handheld") if n not in self.sos_senders]
-        )
+        absent = self.select_idle_handheld()
         self.start_task(self.inject_fault(absent, "crash", 70))
         await asyncio.sleep(1)
         for recipient, expiry_s in (absent, 40), (absent, 900), (absent, 900), (self.silent_name, 100):
@@ -324,14 +336,14 @@ class Workload:
             self.start_duty(name)
 
     async def run_workload(self, texts):
-        identities = self.cluster.district.identities
         self.clients.write_entry(
             "header",
             roles=self.roles,
             addresses={name: self.get_address(name) for name in self.roles},
-            public_keys={name: derive_public_keys(identities[name].private_key) for name in self.roles},
+            public_keys={name: derive_public_keys(self.identities[name].private_key) for name in self.roles},
             silent_name=self.silent_name,
-            options=sys.argv[2:],
+            options=vars(self.options) | {"output_directory": None},
+            **self.header_fields,
         )
         for name, role in self.roles.items():
             self.start_task(self.clients.poll_node(name, role))
@@ -354,15 +366,15 @@ class Workload:
 
 def generate_scenario(options):
     """Return a scenario with moves, fading and floods but no sends, and the generator's texts."""
-    duration_s = SHIFT_COUNT * options.shift_s
+    warmup_s, duration_s = WARMUP_S + get_lead_time_s(options), SHIFT_COUNT * options.shift_s
     arguments = f"""--seed={options.seed} --relays=7 --gateways=3 --handhelds=30 --coordinators=4
-        --outsiders=3 --field --warmup={WARMUP_S} --duration={duration_s} --drain={DRAIN_S + 60}
-        --modem={options.modem}"""
+        --outsiders=3 --field --warmup={warmup_s} --duration={duration_s} --drain={DRAIN_S + 60}
+        --modem={options.modem} --frequencies={options.frequencies}"""
     document = json.loads(subprocess.check_output([*RIDGEMESH, "scenario", *arguments.split()]))
     texts = [event["text"] for event in document["events"] if "text" in event]
     events = [event for event in document["events"] if event["type"] == "set_links"]
     for index, kind in enumerate(["data", "path_request", "link_request", "proof"]):
-        at_s = WARMUP_S + (index + 0.2) * options.shift_s
+        at_s = warmup_s + (index + 0.2) * options.shift_s
         events.append({"type": "announce_burst", "at_s": at_s, "count": 5000, "duration_s": 1})
         events.append(
             {"type": "backbone_flood", "at_s": at_s, "kind": kind, "rate_per_s": 200, "duration_s": 60}
@@ -374,6 +386,7 @@ async def record_run(options, workload_class):
     directory = options.output_directory
     directory.mkdir(parents=True)
     document, texts = generate_scenario(options)
+    document = workload_class.adapt_scenario(document)
     (directory / "scenario.json").write_text(json.dumps(document))
     with ExitStack() as resources:
         trace_file, record_file = (
@@ -392,7 +405,8 @@ def main(workload_class=Workload, description=__doc__):
     parser.add_argument("output_directory", type=Path)
     parser.add_argument("--seed", type=int, required=True)
     parser.add_argument("--load", type=int, default=600, help="messages per hour")
-    parser.add_argument("--modem", default="", help="plain, meshcore or rnode")
+    parser.add_argument("--modem", default="", help="plain, meshcore, rnode or sx126x")
+    parser.add_argument("--frequencies", type=int, default=1)
     parser.add_argument("--hubs", type=int, default=1)
     parser.add_argument("--sos-count", type=int, default=2, help="alerts in each of the first three shifts")
     parser.add_argument("--shift-s", type=int, default=210)
