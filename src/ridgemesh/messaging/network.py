@@ -1,11 +1,13 @@
 """What the messaging layer requires of the network below it."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from typing import Protocol
 
 from ridgemesh.core.radio_packet import Packet
 
 POLL_INTERVAL_S = 1.0
+
+_PROFILE_GATEWAY_COUNT = 12  # `BACKBONE_PROFILE` is sized for so many.
 
 
 class PacketNetwork(Protocol):
@@ -95,3 +97,17 @@ BACKBONE_PROFILE = NetworkProfile(
     link_count_max=256,
     is_radio=False,
 )
+
+
+def create_backbone_profile(gateway_count: int) -> NetworkProfile:
+    """Scale the windows with `gateway_count`, because each gateway's radio has its own capacity.
+
+    The messages for a few saturated trees would otherwise hold every slot. See journal/region.md.
+    """
+    profile, scale = BACKBONE_PROFILE, max(gateway_count / _PROFILE_GATEWAY_COUNT, 1)
+    return replace(
+        profile,
+        window_min=round(scale * profile.window_min),
+        window_initial=round(scale * profile.window_initial),
+        window_max=round(scale * profile.window_max),
+    )

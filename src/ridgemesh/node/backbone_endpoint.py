@@ -33,9 +33,10 @@ from ridgemesh.core.payloads import (
 )
 from ridgemesh.core.radio_packet import Packet, PacketKind
 from ridgemesh.core.sizes import SIGNATURE_BYTES
+from ridgemesh.crypto.roster import Role
 from ridgemesh.crypto.token import truncate_mac
 from ridgemesh.incident.shared_outbox import OutboxArbiter
-from ridgemesh.messaging.network import BACKBONE_PROFILE
+from ridgemesh.messaging.network import create_backbone_profile
 from ridgemesh.node.context import NodeContext
 from ridgemesh.node.endpoint import EndpointNode, create_messenger
 from ridgemesh.radio.translation import (
@@ -60,7 +61,9 @@ class BackboneEndpointNode(EndpointNode):
         self._splitter = FrameSplitter()
         self._link_ids: OrderedDict[bytes, bytes] = OrderedDict()  # By prefix.
         self._next_path_response_s = now_s
-        self.messenger = create_messenger(context, self, BACKBONE_PROFILE, now_s, arbiter)
+        gateways = context.membership.roster.list_short_addresses(Role.GATEWAY) if context.membership else []
+        profile = create_backbone_profile(len(gateways))
+        self.messenger = create_messenger(context, self, profile, now_s, arbiter)
         self._session = UplinkSession(
             identity=context.identity,
             uplink=context.uplink,
