@@ -43,7 +43,8 @@ _REQUEST_DELAY_S = 240.0  # A relay that has just started reports by itself.
 _SILENT_INTERVAL_S = 45.0  # That of the fifth request.
 _TAKEOVER_TIMEOUT_S = 150.0
 _PARENT_TIMEOUT_S = 45.0
-_SURVEY_TIMEOUT_S, _UNREPORTED_SHARE_MAX = 90.0, 0.25
+_UNREPORTED_SHARE_MAX = 0.02  # The last few of hundreds of relays can take ten minutes to find a route.
+_SURVEY_TIMEOUT_S, _OVERDUE_UNREPORTED_SHARE_MAX = 90.0, 0.25
 _SETTLING_S = 45.0  # After a plan takes effect, the routes follow it.
 _DELIVERY_TIMEOUT_S, _UNCONFIRMED_SHARE_MAX = 40.0, 0.1  # Of a first plan that is needed at once.
 _REVIEW_INTERVAL_MIN_S, _REVIEW_INTERVAL_MAX_S = 150.0, 600.0  # It doubles, as the survey becomes complete.
@@ -202,11 +203,9 @@ class PlanSupervisor:
         unreported = gateways.keys() - self._table.links.keys()
         if has_cells:  # A successor's first plan must not omit the relays that only its predecessor knew.
             return bool(unreported) and not self.shares and now_s < self._standby_end_s + _TAKEOVER_TIMEOUT_S
-        return bool(unreported) and (
-            now_s < self._demand.idle_s + _SURVEY_TIMEOUT_S
-            or len(unreported) > _UNREPORTED_SHARE_MAX * len(gateways)
-            or not unreported.isdisjoint(self._silent_relays)
-        )
+        is_overdue = now_s >= self._demand.idle_s + _SURVEY_TIMEOUT_S
+        share_max = _OVERDUE_UNREPORTED_SHARE_MAX if is_overdue else _UNREPORTED_SHARE_MAX
+        return len(unreported) > share_max * len(gateways) or not unreported.isdisjoint(self._silent_relays)
 
     def _list_unsupported_relays(self, now_s: float) -> list[int]:
         """Return the relays whose modems cannot keep slots with those of the gateways."""
