@@ -422,3 +422,23 @@ def test_displaced_relay_is_not_sent_back_to_a_parent_that_does_not_answer():
     assert district.shares[child].version == version
     district.advance_time(30)
     assert district.shares[child].parent == gateway
+
+
+@pytest.mark.parametrize(("load_delay_s", "has_started"), [(0, True), (400, False)])
+def test_large_district_has_a_plan_before_its_last_relay_reports(load_delay_s, has_started):
+    """After `load_delay_s`, that relay has ignored the requests, so it may be unable to retune."""
+    links = [
+        link
+        for tree in range(13)
+        for link in create_chain(f"gateway{tree}", *(f"relay{3 * tree + depth}" for depth in range(3)))
+    ]
+    district = ReportingDistrict(links, load_per_hour=10)
+    district.deaf.add(district.addresses["relay38"])
+    for relay in set(district.relays) - district.deaf:
+        district.send_report(relay)
+    district.advance_time(100)
+    assert district.shares.keys() == district.levels_db.keys() - district.deaf and not district.has_started
+    district.advance_time(load_delay_s)
+    district.load_per_hour = 1200
+    district.advance_time(40)
+    assert district.has_started == has_started
