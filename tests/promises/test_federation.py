@@ -6,7 +6,6 @@ from itertools import product
 from random import Random
 
 import pytest
-from support.canyon import submit_message
 from support.federation import FAULTS, HUB_COUNT, FederatedBackbone
 from support.simulation import call_node, create_simulation
 from support.traffic import assert_two_way_contact, is_proven
@@ -43,25 +42,6 @@ def test_nodes_that_reach_different_hubs_exchange_messages(is_link_cut):
     for peer in peers:
         assert_two_way_contact(simulation, simulation.handhelds[0], peer)
     assert list(map(get_hub_index, (simulation.gateways[0], *peers))) == [0, 1, 1]
-    simulation.assert_promises_kept()
-
-
-@pytest.mark.parametrize("seed", [1, 2, 3])
-@pytest.mark.parametrize("coordinator_hub_index", [0, 1])
-def test_more_messages_than_a_gateway_keeps_survive_a_frozen_hub(seed, coordinator_hub_index):
-    simulation, backbone = create_federated_simulation(
-        seed, handheld_count=12, radio=FAST_RADIO, backbone={"announces_per_s": 0.1}
-    )
-    backbone.block_client("coordinator0", *range(coordinator_hub_index))
-    simulation.advance_time(120)
-    backbone.start_fault("partition", 0)
-    message_ids = {}
-    for handheld in simulation.handhelds:
-        simulation.advance_time(0.3)
-        text = Random(seed).randbytes(50).hex()
-        message_ids[handheld] = submit_message(simulation, handheld, to="command", text=text)
-    simulation.advance_time(25)  # The senders' own retries come later.
-    assert [handheld.name for handheld, key in message_ids.items() if not is_proven(handheld, key)] == []
     simulation.assert_promises_kept()
 
 

@@ -72,10 +72,6 @@ class Refusal(NamedTuple):
     prefix: bytes
 
 
-# A hub has failed before it answered for the handheld's messages to `command`, and no gateway has copies.
-COMMAND_ROUTE_LOST = Refusal(RefusalReason.ROUTE_LOST, 0, COMMAND_ADDRESS.to_bytes(PREFIX_BYTES))
-
-
 class OutboundData(NamedTuple):
     """From an endpoint: the body of a single DATA packet (flags 0, context 0) for `address`."""
 

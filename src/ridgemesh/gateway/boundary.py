@@ -55,7 +55,6 @@ RADIO_STATE_BYTES_MIN = 10_688
 # Handhelds' paths have their own tunnel, so that the gateway can reach its peers before it restores them.
 _HANDHELD_TUNNEL_HASH = sha256(b"ridgemesh handhelds").digest()
 _PEER_QUERY_DURATION_S = 0.7  # Two round trips through the hub, since the batch may be challenged.
-_FAILOVER_S_MAX = 30.0  # After a longer outage, the senders' own retries are due soon.
 _CACHE_BYTES = ATTRIBUTE_BYTES_MAX + FIRST_ID_BYTES_MAX  # At the end of the remote table.
 _VERDICTS = {
     Rejection.UNTAGGED: Verdict.UNAUTHENTICATED,
@@ -100,7 +99,6 @@ class Boundary:
         self._random = random
         self._peer_query_end_s = math.inf
         self._received_s = now_s
-        self._online_hub_index, self._online_s = 0, -math.inf  # As of the last bytes in the phase ONLINE.
         self.coordinator_heard_s = -math.inf
         self._journal = Journal(flash, short_address, identity.private_key)
         self._announces = AnnounceStore(flash, read_presigned_announces)
@@ -225,9 +223,6 @@ class Boundary:
             # After a pause, packets that waited in the socket look like replays, so have them resent.
             self._attachments.send_all_observations(True, now_s)
         self._received_s = now_s
-        if self._is_online():
-            self._outbound.hold_queue.evicted_source_mask = 0
-            self._online_hub_index, self._online_s = self._session.hub_index, now_s
         self._filter.receive_bytes(data, now_s)
 
     def get_timer(self) -> float:
@@ -361,9 +356,6 @@ class Boundary:
             if self._session.connection_count > 1:  # A restart erases which proofs have arrived.
                 self._outbound.report_lost_connection(now_s)
                 self._outbound.reclaim_contacts(now_s)
-            has_moved = self._session.hub_index != self._online_hub_index
-            if has_moved and now_s < self._online_s + _FAILOVER_S_MAX:
-                self._outbound.report_evicted_messages(now_s)
             self._paths.start_sweeps(now_s)
         else:
             self._paths.stop_sweeps(now_s)

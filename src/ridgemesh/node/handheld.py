@@ -6,7 +6,6 @@ from typing import Any
 
 from ridgemesh.core.errors import MalformedPacketError, StorageError
 from ridgemesh.core.payloads import (
-    COMMAND_ROUTE_LOST,
     AnnounceRequest,
     PathAnnounce,
     SenderLookup,
@@ -131,8 +130,6 @@ class HandheldNode(RadioNode, EndpointNode):
                 payload = parse_payload(packet)
                 if isinstance(payload, AnnounceRequest):
                     self._receive_announce_request(now_s)
-                elif payload == COMMAND_ROUTE_LOST:
-                    self.messenger.resend_pending(COMMAND_RECIPIENT, now_s)
                 elif isinstance(payload, PathAnnounce) and payload.public_key == self._identity.public_key:
                     self._supersede_announce(parse_path_announce(payload).emission_time_s, now_s)
                 else:

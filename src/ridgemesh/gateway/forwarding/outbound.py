@@ -21,7 +21,7 @@ from ridgemesh.crypto.token import restore_iv
 from ridgemesh.gateway.paths.state_machine import ANNOUNCE_HOP_COUNT, PathStateMachine
 from ridgemesh.gateway.peers.attachments import Attachments
 from ridgemesh.gateway.peers.channel import PeerChannel
-from ridgemesh.gateway.peers.hold_queue import HoldQueue, compute_source_bit
+from ridgemesh.gateway.peers.hold_queue import HoldQueue
 from ridgemesh.gateway.peers.messages import MEMBER_KINDS
 from ridgemesh.gateway.peers.replication import Replicator
 from ridgemesh.gateway.peers.routing import DeliveryRouter
@@ -155,14 +155,6 @@ class OutboundForwarder:
         for kind in EntryKind.PROOF, EntryKind.LINK:
             for reply_address, _ in self._whitelist.iterate_replies(kind):
                 self.report_lost_packet(reply_address, now_s)
-
-    def report_evicted_messages(self, now_s: float) -> None:
-        """Have each handheld resend its messages to `command` if one was evicted while the hub was silent."""
-        for address, entry in list(self._whitelist.iterate_locals()):
-            handheld = self._channel.roster.find_member(address) if entry.is_attached else None
-            if handheld and self.hold_queue.evicted_source_mask & compute_source_bit(handheld.short_address):
-                packet = payloads.create_inbound_packet(handheld.short_address, payloads.COMMAND_ROUTE_LOST)
-                self._router.send_to_handheld(packet, now_s)
 
     def send_keepalives(self) -> None:
         for link_id, entry in self._whitelist.iterate_replies(EntryKind.LINK):

@@ -6,14 +6,12 @@ from collections.abc import Callable
 from typing import NamedTuple
 
 from ridgemesh.core.arena import Arena
-from ridgemesh.core.payloads import COMMAND_ADDRESS
 from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet
 from ridgemesh.gateway.peers.dispatch import PendingDelivery
 from ridgemesh.gateway.peers.messages import RADIO_PACKET_BYTES_MAX, encode_radio_packet, parse_radio_packet
 
 REPLICATION_TIMEOUT_S = 1.0
 
-_SOURCE_MASK_BITS = 256
 _COPY_SEQUENCE = 0  # Replication sequences start at 1.
 _COPY_HEADER = struct.Struct(">IBB")  # delivery id, attempt count, flags
 _HEADER = struct.Struct(">dIH")  # deadline, replication sequence, size of the encoded packet
@@ -27,11 +25,6 @@ class _Item(NamedTuple):
     @property
     def awaits_replication(self) -> bool:
         return self.sequence != _COPY_SEQUENCE
-
-
-def compute_source_bit(handheld: int) -> int:
-    """Handhelds that share a bit only cause a needless notice."""
-    return 1 << handheld % _SOURCE_MASK_BITS
 
 
 def _get_priority(pending: PendingDelivery) -> tuple[bool, bool, bool, bool]:
@@ -63,7 +56,6 @@ class HoldQueue:
     def __init__(self, arena: Arena) -> None:
         self._buffer = arena.allocate_buffer("hold_queue", self.STATE_BYTES)
         self._used_bytes = 0
-        self.evicted_source_mask = 0  # Of messages to `command`. The owner clears it.
         self._deadline_s = math.inf
 
     def get_timer(self) -> float:
@@ -106,8 +98,6 @@ class HoldQueue:
         while not self._store_items([*held_items, *map(_encode_copy, remaining)]):
             evicted.append(min(remaining, key=_get_priority))
             remaining.remove(evicted[-1])
-            if (packet := evicted[-1].packet).destination == COMMAND_ADDRESS:
-                self.evicted_source_mask |= compute_source_bit(packet.source)
         return evicted
 
     def _load_items(self) -> list[_Item]:
