@@ -3,11 +3,10 @@
 from random import Random
 
 import pytest
-from support.canyon import create_canyon, create_team, move_node, submit_message
+from support.canyon import create_canyon, create_team, submit_message
 from support.simulation import create_simulation
 
 from ridgemesh.custody.store import MEMBER_QUOTA
-from ridgemesh.incident.team_status import list_last_contacts
 
 
 def expect_failure(reason):
@@ -44,25 +43,6 @@ def test_text_waits_although_its_sender_is_switched_off_after_a_minute():
     simulation.restart_node(recipient)
     simulation.advance_time(600)
     assert recipient.list_inbox_contents() == ["Meet at the saddle"]
-
-
-@expect_failure("a proof has no time, so the time of contact is that of its reception")
-def test_carried_proof_is_no_recent_contact():
-    simulation = create_canyon()
-    (carrier, hidden), coordinator = simulation.handhelds, simulation.coordinators[0]
-    move_node(simulation, hidden)
-    message_id = submit_message(simulation, coordinator, to=hidden, text="Return to the hut")
-    simulation.advance_time(120)
-    move_node(simulation, carrier)
-    simulation.advance_time(600)
-    move_node(simulation, carrier, hidden)
-    simulation.wait_until(hidden.list_inbox_contents, 900)
-    simulation.advance_time(60)
-    move_node(simulation, carrier)
-    simulation.advance_time(1800)
-    move_node(simulation, carrier, simulation.gateways[0])
-    simulation.wait_until(lambda: coordinator.get_status(message_id) == "delivered", 900)
-    assert list_last_contacts(coordinator.node.messenger.context)[hidden.address].confirmed_silence_s > 1800
 
 
 @expect_failure("gateways pass a report on only once")

@@ -126,13 +126,15 @@ class IncidentLog:
             self.request_replica(first.message_id)
             self.submitted_bytes += len(entry.encode())
 
-    def append_outcome(self, message: OutboxMessage) -> None:
+    def append_outcome(self, message: OutboxMessage, is_carried: bool = False) -> None:
         """Log the outcome without the proof's signed bytes, or a public key from the founding roster."""
         is_failed, proof, roster = message.status is MessageStatus.FAILED, message.proof, self._roster
         if proof and roster and (signer := roster.find_record(proof.signer or b"")):
             is_certified = signer.short_address > len(roster)  # Its short address may be reissued.
             proof = proof._replace(signed_bytes=b"", public_key=proof.public_key * is_certified)
-        self.append_entry(OutcomeEntry(message.message_id, is_failed, message.proven_at_s or 0, proof))
+        self.append_entry(
+            OutcomeEntry(message.message_id, is_failed, message.proven_at_s or 0, proof, is_carried)
+        )
 
     def append_reception(
         self,
@@ -474,7 +476,8 @@ class IncidentLog:
         if entry.is_failed == (row.status is MessageStatus.PENDING):  # `save_proof` sets the other cases.
             status = MessageStatus.FAILED if entry.is_failed else MessageStatus.DELIVERED
             self._store.set_status(row.message_id, status)
-        self._save_contact(proof.signer or b"", entry.proven_at_s, utc_s, clock_offset_s)
+        heard_at_s = min(row.created_at_s, entry.proven_at_s) if entry.is_carried else entry.proven_at_s
+        self._save_contact(proof.signer or b"", heard_at_s, utc_s, clock_offset_s)
         return self._store.save_proof(
             row.message_id, row.proof or proof, row.proven_at_s or entry.proven_at_s
         )

@@ -19,6 +19,7 @@ _RECEPTION_TYPE, _RECORDS_TYPE = 6, 7
 HISTORY_TYPES = bytes(
     [_MESSAGE_TYPE, _OUTCOME_TYPE, _CONTACT_TYPE, _ARCHIVED_TYPE, _ORDER_TYPE, _RECEPTION_TYPE]
 )
+_CARRIED_MARK = b"c"
 _KEY_BYTES = 16
 _TIME_S_MAX = 2**33
 
@@ -52,12 +53,19 @@ class OutcomeEntry(NamedTuple):
     is_failed: bool
     proven_at_s: float = 0.0
     proof: StoredProof | None = None
+    is_carried: bool = False  # Its proof came in a bundle, so the signer may have been silent for long.
 
     def compute_key(self) -> bytes:
         return list_outcome_keys(self.message_id)[self.is_failed + (self.proof is None)]
 
     def encode(self) -> bytes:
-        return msgpack.encode([_OUTCOME_TYPE, *self._replace(proven_at_s=float(self.proven_at_s))])
+        # The flag replaces the signed bytes, which readers derive. Earlier releases reject a longer array.
+        proof = (
+            self.proof._replace(signed_bytes=_CARRIED_MARK) if self.proof and self.is_carried else self.proof
+        )
+        return msgpack.encode(
+            [_OUTCOME_TYPE, self.message_id, self.is_failed, float(self.proven_at_s), proof]
+        )
 
 
 class ContactEntry(NamedTuple):
@@ -183,7 +191,10 @@ def parse_entry(data: bytes) -> LogEntry:
                 return MessageEntry(author, copies, text, time_s, max(expiry_s, 0), prompt, max(-expiry_s, 0))
         case [code, bytes(message_id), bool(is_failed), float(time_s), proof]:
             if code == _OUTCOME_TYPE and _is_time(time_s) and (is_failed or proof):
-                return OutcomeEntry(message_id, is_failed, time_s, _parse_proof(proof) if proof else None)
+                proof = _parse_proof(proof) if proof else None
+                if proof and proof.signed_bytes == _CARRIED_MARK:
+                    return OutcomeEntry(message_id, is_failed, time_s, proof._replace(signed_bytes=b""), True)
+                return OutcomeEntry(message_id, is_failed, time_s, proof)
         case [code, bytes(address), int(heard_at_s)]:
             if code == _CONTACT_TYPE and len(address) == ADDRESS_BYTES and _is_time(heard_at_s):
                 return ContactEntry(address, heard_at_s)

@@ -13,7 +13,7 @@ class IncidentLogPort(Protocol):
     def append_submission(self, messages: Sequence[OutboxMessage], plaintext: bytes) -> None:
         """Log `messages`, which are copies of the record `plaintext`."""
 
-    def append_outcome(self, message: OutboxMessage) -> None:
+    def append_outcome(self, message: OutboxMessage, is_carried: bool = False) -> None:
         """Log the final state of `message`."""
 
     def append_reception(

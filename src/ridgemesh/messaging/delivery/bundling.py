@@ -97,7 +97,11 @@ class Bundler:
         """Pass `proof` to the outbox, which verifies it again against the full message id."""
         message_id, signature = proof.split_proof()
         payload = get_proof_reference(message_id).to_bytes() + signature
-        self._receive_packet(Packet(PacketKind.PROOF, proof.source, proof.destination, payload), now_s)
+        self._outbox.is_proof_carried = True
+        try:
+            self._receive_packet(Packet(PacketKind.PROOF, proof.source, proof.destination, payload), now_s)
+        finally:
+            self._outbox.is_proof_carried = False
 
 
 def _classify_message(message: OutboxMessage) -> MessageClass:

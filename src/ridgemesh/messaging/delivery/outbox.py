@@ -88,6 +88,8 @@ class Outbox:
         # Of an expired entry and the time: whether another coordinator may yet report a timely proof.
         self.is_failure_deferred: Callable[[OutboxEntry, float], bool] = lambda entry, now_s: False
         self.deferred_proofs: dict[bytes, StoredProof] = {}  # The late proofs of such entries, by message id.
+        # While a bundle's proof is applied. It shows only that its signer was heard after the submission.
+        self.is_proof_carried = False
         self._is_clock_confirmed = False
         self._confirmed_offset_s = 0.0
         self._timer_s = self._dispatch_at_s = math.inf
@@ -232,7 +234,9 @@ class Outbox:
             message = context.store.save_proof(message_id, proof, context.get_utc_s())
             self._log_outcomes([message])
             if proof.signer:
-                context.record_contact(proof.signer, context.get_utc_s(), message.is_shared)
+                age_s = context.clock.measure_age_s(message.created_at_s, message.clock_offset_s)
+                heard_at_s = context.get_utc_s() - max(age_s, 0) * self.is_proof_carried
+                context.record_contact(proof.signer, heard_at_s, message.is_shared)
         if entry:
             self._adapt_to_proof(entry, now_s)
             self.end_message(message, now_s)
@@ -653,7 +657,9 @@ class Outbox:
     def _log_outcomes(self, messages: list[OutboxMessage]) -> None:
         for message in messages:
             if message.is_shared and self._context.incident_log:
-                self._context.incident_log.append_outcome(message)
+                self._context.incident_log.append_outcome(
+                    message, self.is_proof_carried and bool(message.proof)
+                )
 
     def _detach_entry(self, entry: OutboxEntry, now_s: float) -> None:
         """Take `entry` out of its flow's queue, or out of flight."""
