@@ -5,11 +5,7 @@ from contextlib import closing
 
 import pytest
 from support.alerts import create_day_shift, list_states
-from support.command import (
-    create_command_district,
-    list_log_bodies,
-    raise_alert,
-)
+from support.command import create_command_district, list_log_bodies, raise_alert
 from support.membership import revoke_node
 from support.stream_log import stop_nodes
 
@@ -25,14 +21,14 @@ from ridgemesh.testbed.sim.host import create_memory_database
 
 
 @pytest.mark.parametrize("source", ["store", "checkpoint", "peer_before_the_revocation"])
-@pytest.mark.parametrize("forgery", ["cancellation", "signed_by_the_thief", "forwarded_closure", "record"])
+@pytest.mark.parametrize("forgery", ["cancellation", "signed_by_the_attacker", "forwarded_closure", "record"])
 def test_end_that_a_revoked_coordinator_has_forged_is_ignored(forgery, source):
     simulation = create_command_district() if source.startswith("peer") else create_day_shift()
     (day, night), sender = simulation.coordinators, simulation.handhelds[0]
     notice_id, messenger = raise_alert(simulation, sender), day.node.messenger
     notice = {
         "cancellation": Notice(NoticeKind.SOS_CANCEL, notice_id),
-        "signed_by_the_thief": create_cancellation(messenger.context.identity, notice_id, False),
+        "signed_by_the_attacker": create_cancellation(messenger.context.identity, notice_id, False),
     }.get(forgery, Notice(NoticeKind.SOS_CLOSE, notice_id))
     plaintext = encode_record(MessageRecord(1, 1, True, notice))
     entry = MessageEntry(sender.address, [(bytes(32), COMMAND_RECIPIENT)], plaintext, 1.0)
@@ -51,15 +47,15 @@ def test_end_that_a_revoked_coordinator_has_forged_is_ignored(forgery, source):
     assert entry.encode() in list_log_bodies(night.store) and list_states(night.node) == ["open"]
 
 
-def forge_cancellation(simulation, thief, duration_s):
+def forge_cancellation(simulation, attacker, duration_s):
     sender = simulation.handhelds[0]
     notice = Notice(NoticeKind.SOS_CANCEL, raise_alert(simulation, sender))
     plaintext = encode_record(MessageRecord(1, 1, True, notice))
     entry = MessageEntry(sender.address, [(bytes(32), COMMAND_RECIPIENT)], plaintext, 1.0)
-    thief.node.messenger.merge_entries([entry.encode()])
-    thief.host.schedule_timer()
+    attacker.node.messenger.merge_entries([entry.encode()])
+    attacker.host.schedule_timer()
     simulation.advance_time(duration_s)
-    stop_nodes(simulation, thief, *simulation.handhelds)
+    stop_nodes(simulation, attacker, *simulation.handhelds)
 
 
 def recover_database(simulation, node, path):
@@ -93,10 +89,10 @@ def test_forged_end_in_a_checkpoint_stays_void(is_read_before_the_revocation, is
 
 def test_forged_end_that_an_honest_coordinator_has_passed_on_is_void_for_a_newcomer():
     simulation = create_command_district(3)
-    thief, witness, newcomer = simulation.coordinators
+    attacker, witness, newcomer = simulation.coordinators
     simulation.crash_node(newcomer)
-    forge_cancellation(simulation, thief, 3)
-    revoke_node(simulation, thief, publisher=witness)
+    forge_cancellation(simulation, attacker, 3)
+    revoke_node(simulation, attacker, publisher=witness)
     simulation.advance_time(60)
     simulation.crash_node(simulation.gateways[0])
     simulation.crash_node(witness)

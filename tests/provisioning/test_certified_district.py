@@ -84,16 +84,16 @@ def test_coordinator_admits_guests_from_a_spreadsheet_and_a_card_without_the_aut
 @pytest.mark.parametrize(
     ("command_line", "expected_message"),
     [
-        ("guest add volunteers.csv -n d/nodes/base --to out", "has room for 1 more guests, not 2"),
+        ("guest add volunteers.csv -n d/nodes/base --to out", "has slots for 1 more guests, not 2"),
         (
             "guest add roster.csv -n d/nodes/base --to out",
             "only a handheld can be a guest, but not 'North', 'Base'",
         ),
         ("guest add volunteers.csv -n d/nodes/lost --to out", "delegation is missing"),
-        ("guest issue lost Ann -n d/nodes/base", "'lost' is no guest"),
+        ("guest issue lost Ann -n d/nodes/base", "'lost' is not a guest"),
         ("guest issue lost Ann -n d/nodes/base -o d/authority.key", "expected a .update file"),
         ("district add d roster.csv --hours 3", "only a handheld can be a guest"),
-        ("district delegate d lost", "is no coordinator"),
+        ("district delegate d lost", "is not a coordinator"),
         ("district delegate d base --guests 257", "1 to 256 guests, not 257"),
         ("district revoke d Walker", "first merge its members.bin"),
         ("district merge d roster.csv", "has no statement and no certificate"),

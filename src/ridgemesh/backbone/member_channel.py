@@ -115,7 +115,7 @@ class MemberChannel:
         self._keys.clear()
 
     def send_message(self, recipient: int, message_type: MessageType, content: bytes, now_s: float) -> bool:
-        """Send one datagram. Return False if there is no uplink, or `recipient` is no other member of it."""
+        """Send one datagram. Return False if there is no uplink, or `recipient` is not a peer on it."""
         peer = self._get_peer(recipient)
         plaintext = bytes([message_type]) + content
         return peer is not None and self._send_plaintext(peer, self._create_stamp(now_s), plaintext)

@@ -73,7 +73,7 @@ def _format_event(event: TimelineEvent) -> str:
 def _load_coordinator(directory: Path) -> ProvisionedNode:
     node = load_node(directory, checks_modes=False)
     if node.config.role is not Role.COORDINATOR or not node.layout.database.exists():
-        raise InputError(f"{directory} has no incident log: it is no coordinator, or has never run")
+        raise InputError(f"{directory} has no incident log: it is not a coordinator, or has never run")
     return node
 
 

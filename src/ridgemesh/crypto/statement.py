@@ -145,7 +145,7 @@ def _encode_signed_bytes(founding: Roster, body: bytes) -> bytes:
 def verify_statement(data: bytes, founding: Roster) -> StatementHead:
     body, signature = data[:-SIGNATURE_BYTES], data[-SIGNATURE_BYTES:]
     if len(body) < _HEADER.size or len(data) > HEAD_BYTES_MAX or body[0] != FORMAT_VERSION:
-        raise MalformedPacketError(f"{len(data)} bytes are no statement of format {FORMAT_VERSION}")
+        raise MalformedPacketError(f"{len(data)} bytes are not a statement of format {FORMAT_VERSION}")
     if not verify_signature(founding.authority_public_key, signature, _encode_signed_bytes(founding, body)):
         raise MalformedPacketError(
             "statement is corrupt, or this district's authority has not signed it for this roster"

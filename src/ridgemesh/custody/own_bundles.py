@@ -80,10 +80,8 @@ class OwnBundles:
         for message in selected:
             if entry := bundled.get(message.id_prefix) or self._add_bundle(message, now_s):
                 record = self.get_record(entry, now_s)
-                record.message_class, record.needs_gateway = (
-                    message.message_class,
-                    self._needs_gateway(message, now_s),
-                )
+                record.needs_gateway = self._needs_gateway(message, now_s)
+                record.message_class = message.message_class
 
     def _select_messages(
         self, pending: list[PendingMessage], bundled: dict[bytes, Entry], has_upstream: bool, now_s: float
@@ -124,10 +122,8 @@ class OwnBundles:
         if bundle is None:
             return None
         if message.message_class is MessageClass.POSITION:
-            bundle, self._position_s = (
-                bundle._replace(lifetime_s=min(bundle.lifetime_s, POSITION_LIFETIME_S)),
-                now_s,
-            )
+            bundle = bundle._replace(lifetime_s=min(bundle.lifetime_s, POSITION_LIFETIME_S))
+            self._position_s = now_s
         else:
             self._discovery.restart_probes()
         return self._store.add_bundle(bundle, self._address, 0, False, now_s)

@@ -100,10 +100,8 @@ class PeerPacket(NamedTuple):
     echo: bytes = bytes(TOKEN_BYTES)  # The last token received from the target.
 
     def create_packet(self, sender: int, is_emergency: bool) -> Packet:
-        first, second = (
-            self.peer_type << 5 | self.flags << 2 | self.hop_count,
-            self.channel << 4 | self.sequence,
-        )
+        first = self.peer_type << 5 | self.flags << 2 | self.hop_count
+        second = self.channel << 4 | self.sequence
         header = _PEER_HEADER.pack(first, second, self.target, self.token, self.echo)
         kind = PacketKind.BUNDLE if self.peer_type is PeerType.BUNDLE else PacketKind.CUSTODY
         return Packet(kind, sender, NEARBY_ADDRESS, header + self.body, is_emergency)

@@ -11,6 +11,7 @@ from dataclasses import replace
 from functools import partial
 
 from ridgemesh.core.errors import StorageError
+from ridgemesh.incident.leases import TASK_LEASE_ID_BYTES
 from ridgemesh.incident.sos import SOS_EXPIRY_S, SosAlert, SosService
 from ridgemesh.messaging.delivery.records import MessageRecord
 from ridgemesh.messaging.messenger import Messenger
@@ -29,7 +30,6 @@ from ridgemesh.messaging.versioned.alert_notices import UPDATE_KINDS, get_notice
 
 _POLL_INTERVAL_S = 60.0  # Each poll sends at most one broadcast.
 _LEASE_INTERVAL_S = 3.0
-_LEASE_ID_BYTES = 8
 _PROOF_TIMEOUT_S = 90.0  # A sender that has the closure passes it on with less airtime.
 _INTERVAL_MIN_S, _INTERVAL_MAX_S = 480.0, 3600.0  # A relay ignores an earlier repetition.
 _GROUP_MESSAGE_TIME_S = 120.0  # A broadcast in this time would cancel the remaining copies of a call-out.
@@ -132,7 +132,7 @@ class ClosureBroadcaster:
         """The coordinator that sends a pending `answer` also broadcasts it. Afterward, a lease decides."""
         reason = self._messenger.get_pending_reason(answer.message_id)
         if reason is None and answer.is_shared and (answer.proven_at_s or is_withdrawn):
-            self._lease_ids.append(answer.message_id[:_LEASE_ID_BYTES])
+            self._lease_ids.append(answer.message_id[:TASK_LEASE_ID_BYTES])
             return self._acquire_lease(self._lease_ids[-1], now_s)
         return not answer.author or reason not in (None, PendingReason.STANDBY)
 

@@ -12,6 +12,7 @@ from ridgemesh.core.bounded import insert_bounded
 from ridgemesh.gateway.log_store.messages import Count
 
 CLOCK_TOLERANCE_S = 2.0  # A claim has whole seconds, and takes time to arrive.
+TASK_LEASE_ID_BYTES = 8  # The length of an id selects its timing, so it differs from that of an outbox lease.
 
 _LEASE_COUNT_MAX = 1024
 _OUTBOX_LEASE_ID_BYTES = 2

@@ -9,12 +9,8 @@ from collections.abc import Iterator, Mapping, Sequence
 from contextlib import contextmanager, nullcontext, suppress
 
 from ridgemesh.core.errors import MalformedPacketError
-from ridgemesh.core.result_cache import cache_in_simulation
-from ridgemesh.crypto.bls import Statement, verify_batch
-from ridgemesh.crypto.identity import KEY_BYTES
-from ridgemesh.crypto.proof import get_share_signed_bytes, get_signed_bytes
-from ridgemesh.crypto.roster import Role, Roster
-from ridgemesh.crypto.stored_proof import ProofScheme, StoredProof
+from ridgemesh.crypto.roster import Roster
+from ridgemesh.crypto.stored_proof import StoredProof
 from ridgemesh.incident.log_entries import (
     ArchivedEntry,
     ContactEntry,
@@ -27,9 +23,12 @@ from ridgemesh.incident.log_entries import (
     ReceptionEntry,
     RecordsEntry,
     compute_message_key,
+    encode_row,
     list_outcome_keys,
-    parse_entry,
+    parse_any_entry,
+    parse_row,
 )
+from ridgemesh.incident.log_proofs import ProofCompleter, select_valid_proofs
 from ridgemesh.messaging.delivery.records import ORDER_KEY_COUNT, MessageRecord, parse_message_record
 from ridgemesh.messaging.model import (
     COMMAND_RECIPIENT,
@@ -65,7 +64,7 @@ from ridgemesh.messaging.versioned.codec import encode_records, parse_records
 from ridgemesh.messaging.versioned.core import create_flag
 from ridgemesh.messaging.versioned.kinds import RecordKind
 
-ALARM_AGE_S_MAX = 72 * 3600  # An older emergency message is history, and is only unread.
+ALARM_AGE_S_MAX = 72 * 3600  # An older emergency message raises no alarm, and is only unread.
 
 _DIGEST_MODULUS = 2**63
 _REJECTION_COUNTER = "rejected_log_entries"
@@ -89,8 +88,7 @@ class IncidentLog:
         self.message_change_count = 0  # Likewise, except with contacts, which change no message.
         self.submitted_bytes = 0  # Likewise, with the size of each entry that `append_submission` adds.
         self.unreplicated_keys: list[bytes] = []  # The replica drains these keys and awaits a second copy.
-        # The messages that have a logged proof for whose key this node needs a newer roster.
-        self.unverifiable_ids: set[bytes] = set()
+        self.proofs = ProofCompleter(roster)
         # Rows that get no sequence number before their deadline, because an owner's version may replace them.
         self.provisional_rows: dict[bytes, tuple[int, float]] = {}  # The row id and the deadline, by key.
         self._outcomes: list[OutcomeEntry] = []  # Applied at the end of the current merge.
@@ -103,7 +101,7 @@ class IncidentLog:
 
     def append_entry(self, entry: LogEntry | OpaqueEntry) -> bool:
         """Return False if the log already has `entry`."""
-        return self._append_row(entry, *_encode_row(entry))
+        return self._append_row(entry, *encode_row(entry))
 
     def _append_row(self, entry: LogEntry | OpaqueEntry, key: bytes, body: bytes) -> bool:
         head = self.read_head()
@@ -191,7 +189,7 @@ class IncidentLog:
         messages: list[_Message] = []
         with self._open_merge(messages, utc_s, clock_offset_s):
             for data in bodies:
-                entry, key, body = _parse_row(data)
+                entry, key, body = parse_row(data)
                 if not self._append_row(entry, key, body):
                     if not isinstance(entry, MessageEntry):
                         continue
@@ -227,7 +225,7 @@ class IncidentLog:
 
     def verify_outcomes(self, utc_s: float, clock_offset_s: float) -> list[MessageEvent]:
         """Apply the logged proofs that earlier rosters did not verify. Call it with each new roster."""
-        self.unverifiable_ids.clear()
+        self.proofs.unverifiable_ids.clear()
         keys = [
             key
             for message_id, has_proof in log_rows.list_undelivered_shared_ids(self._store)
@@ -235,7 +233,7 @@ class IncidentLog:
         ]
         messages: list[_Message] = []
         with self._open_merge(messages, utc_s, clock_offset_s):
-            for entry in map(_parse_any_entry, log_rows.list_bodies(self._store, keys)):
+            for entry in map(parse_any_entry, log_rows.list_bodies(self._store, keys)):
                 messages += self._apply_entry(entry, utc_s, clock_offset_s)
         return _create_events(messages)
 
@@ -249,7 +247,7 @@ class IncidentLog:
         start_row_id = max(end_row_id - _READ_ROW_COUNT_MAX, 1)
         with self._open_merge([], utc_s, clock_offset_s):
             for row in log_rows.list_rows(store, start_row_id - 1, end_row_id - 1):
-                entry = _parse_any_entry(row.body)
+                entry = parse_any_entry(row.body)
                 with suppress(MalformedPacketError, ConstraintError), store.open_transaction():
                     if isinstance(entry, MessageEntry):
                         for message_id, _ in entry.copies:
@@ -261,7 +259,7 @@ class IncidentLog:
     def restore_entry(self, key: bytes, body: object, clock_offset_s: float) -> None:
         """Merge a row from a damaged database, unless its `body` no longer matches its `key`."""
         body = body or ArchivedEntry(key).encode()
-        if isinstance(body, bytes) and _parse_any_entry(body).compute_key() == key:
+        if isinstance(body, bytes) and parse_any_entry(body).compute_key() == key:
             self.merge_entries([body], math.inf, clock_offset_s)
 
     def is_archived(self, message: InboxMessage) -> bool:
@@ -276,13 +274,13 @@ class IncidentLog:
         """Return the record of a shared outbox message, or no bytes. Only a pending one has it in its row."""
         if plaintext := self._store.get_plaintext(message_id):
             return plaintext
-        for entry in map(_parse_any_entry, log_rows.search_bodies(self._store, message_id)):
+        for entry in map(parse_any_entry, log_rows.search_bodies(self._store, message_id)):
             if isinstance(entry, MessageEntry):
                 return entry.plaintext
         return b""
 
     def find_message_entry(self, key: bytes) -> MessageEntry | None:
-        entries = map(_parse_any_entry, log_rows.list_bodies(self._store, [key]))
+        entries = map(parse_any_entry, log_rows.list_bodies(self._store, [key]))
         return next((entry for entry in entries if isinstance(entry, MessageEntry)), None)
 
     def read_head(self) -> LogPosition:
@@ -414,9 +412,9 @@ class IncidentLog:
                 )
                 self._merged_orders += [row] * (isinstance(row.content, str) and utc_s < math.inf)
                 bodies = log_rows.list_bodies(self._store, list_outcome_keys(message_id))  # Logged earlier.
-                self._outcomes += [e for e in map(_parse_any_entry, bodies) if isinstance(e, OutcomeEntry)]
+                self._outcomes += [e for e in map(parse_any_entry, bodies) if isinstance(e, OutcomeEntry)]
             for body in log_rows.list_deferred_amendments(self._store, message_id):
-                self._apply_entry(_parse_any_entry(body), utc_s, clock_offset_s)
+                self._apply_entry(parse_any_entry(body), utc_s, clock_offset_s)
         return messages
 
     def _is_truncated_copy(self, record: MessageRecord) -> bool:
@@ -448,9 +446,9 @@ class IncidentLog:
             and (row := rows[entry.message_id])
             and row.is_shared
             and row.status is not MessageStatus.DELIVERED
-            and (proof := self._complete_proof(row, entry.proof))
+            and (proof := self.proofs.complete_proof(row, entry.proof))
         }
-        valid_proofs = _select_valid_proofs(list(proofs.values()))
+        valid_proofs = select_valid_proofs(list(proofs.values()))
         messages: list[_Message] = []
         for entry in entries:
             if not ((row := rows[entry.message_id]) and row.is_shared):
@@ -497,33 +495,6 @@ class IncidentLog:
         saved_message = save_inbox_message(store, message, WrittenOrder(sent.order_key or 0, None, is_prompt))
         return [saved_message] if saved_message else []
 
-    def _complete_proof(self, message: OutboxMessage, proof: StoredProof) -> StoredProof | None:
-        """Return `proof` with the roster's key and the bytes that it must sign, if its signer is eligible."""
-        roster, is_bls = self._roster, proof.scheme is ProofScheme.BLS12381
-        if roster is None or not proof.signer or message.recipient not in (proof.signer, COMMAND_RECIPIENT):
-            return None
-        signer = roster.find_record(proof.signer)
-        key = roster.find_proof_key(signer.short_address) if signer and is_bls else None
-        if signer is None or (is_bls and key is None):
-            self.unverifiable_ids.add(message.message_id)
-            return None
-        if message.recipient != signer.address and signer.role is not Role.COORDINATOR:
-            return None
-        public_key = (proof.public_key or key.public_key) if key else signer.public_key[KEY_BYTES:]
-        if is_bls and not roster.has_proof_key(signer, public_key):
-            return None
-        signed_bytes = (get_share_signed_bytes if is_bls else get_signed_bytes)(message.message_id)
-        return proof._replace(signed_bytes=signed_bytes, public_key=public_key)
-
-
-def _select_valid_proofs(proofs: Sequence[StoredProof]) -> set[StoredProof]:
-    batch = [proof for proof in proofs if proof.scheme is ProofScheme.BLS12381 and not proof.cosigned]
-    pairs = tuple((proof.signature, Statement(proof.public_key, proof.signed_bytes)) for proof in batch)
-    valid_proofs = set(batch) if len(batch) > 1 and verify_batch(pairs) else set()
-    return valid_proofs | {
-        proof for proof in proofs if proof not in valid_proofs and proof.verify_signature()
-    }
-
 
 def is_end_signed(roster: Roster, end: Content, author: bytes) -> bool:
     member = roster.find_record(author)
@@ -568,25 +539,3 @@ def _create_events(messages: Sequence[_Message]) -> list[MessageEvent]:
         )
         for message in last_states.values()
     ]
-
-
-def compute_entry_key(body: bytes) -> bytes:
-    return _parse_row(body)[1]
-
-
-def _parse_any_entry(body: bytes) -> LogEntry | OpaqueEntry:
-    try:
-        return parse_entry(body)
-    except MalformedPacketError:
-        return OpaqueEntry(body)
-
-
-def _encode_row(entry: LogEntry | OpaqueEntry) -> tuple[bytes, bytes]:
-    """Return the key and the stored body of `entry`."""
-    return entry.compute_key(), b"" if isinstance(entry, ArchivedEntry) else entry.encode()
-
-
-@cache_in_simulation(256)
-def _parse_row(body: bytes) -> tuple[LogEntry | OpaqueEntry, bytes, bytes]:
-    entry = _parse_any_entry(body)
-    return entry, *_encode_row(entry)

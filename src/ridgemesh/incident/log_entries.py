@@ -7,11 +7,12 @@ from msgspec import msgpack
 
 from ridgemesh.backbone.serialization import unpack_value
 from ridgemesh.core.errors import MalformedPacketError
+from ridgemesh.core.result_cache import cache_in_simulation
 from ridgemesh.core.sizes import ADDRESS_BYTES
 from ridgemesh.crypto.bls import Statement
 from ridgemesh.crypto.stored_proof import ProofScheme, StoredProof
 from ridgemesh.messaging.delivery.records import ORDER_KEY_COUNT
-from ridgemesh.messaging.model import COMMAND_RECIPIENT
+from ridgemesh.messaging.model import COMMAND_RECIPIENT, UNIX_TIME_S_MAX
 
 _MESSAGE_TYPE, _OUTCOME_TYPE, _CONTACT_TYPE, _INCIDENT_TYPE, _ARCHIVED_TYPE, _ORDER_TYPE = range(6)
 _RECEPTION_TYPE, _RECORDS_TYPE = 6, 7
@@ -21,7 +22,6 @@ HISTORY_TYPES = bytes(
 )
 _CARRIED_MARK = b"c"
 _KEY_BYTES = 16
-_TIME_S_MAX = 2**33
 
 
 class MessageEntry(NamedTuple):
@@ -219,7 +219,7 @@ def parse_entry(data: bytes) -> LogEntry:
 
 
 def _is_time(*times_s: float) -> bool:
-    return all(0 <= time_s <= _TIME_S_MAX for time_s in times_s)
+    return all(0 <= time_s <= UNIX_TIME_S_MAX for time_s in times_s)
 
 
 def _parse_proof(value: object) -> StoredProof:
@@ -236,3 +236,25 @@ def _parse_pair(value: object) -> tuple[bytes, bytes]:
         case [bytes(first), bytes(second)]:
             return first, second
     raise MalformedPacketError(f"{value!r:.80} is not a pair of byte strings")
+
+
+def compute_entry_key(body: bytes) -> bytes:
+    return parse_row(body)[1]
+
+
+def parse_any_entry(body: bytes) -> LogEntry | OpaqueEntry:
+    try:
+        return parse_entry(body)
+    except MalformedPacketError:
+        return OpaqueEntry(body)
+
+
+def encode_row(entry: LogEntry | OpaqueEntry) -> tuple[bytes, bytes]:
+    """Return the key and the stored body of `entry`."""
+    return entry.compute_key(), b"" if isinstance(entry, ArchivedEntry) else entry.encode()
+
+
+@cache_in_simulation(256)
+def parse_row(body: bytes) -> tuple[LogEntry | OpaqueEntry, bytes, bytes]:
+    entry = parse_any_entry(body)
+    return entry, *encode_row(entry)

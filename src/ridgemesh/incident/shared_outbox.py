@@ -117,7 +117,7 @@ class SharedOutbox:
             self._correct_lifetimes(now_s)
             self._roster_deadlines_s = {
                 message_id: self._roster_deadlines_s.get(message_id, now_s + _ROSTER_TIMEOUT_S)
-                for message_id in self._log.unverifiable_ids
+                for message_id in self._log.proofs.unverifiable_ids
             }
             leases: dict[bytes, bool | None] = {a: self._acquire_lease(a, now_s) for a in self._leases}
             if leases != self._leases:
@@ -257,7 +257,7 @@ class SharedOutbox:
         context, own_address = self._context, self._context.identity.address
         for message in self._outbox.list_shared_messages():
             author = context.get_author(message)
-            if message.message_id in self._log.unverifiable_ids:
+            if message.message_id in self._log.proofs.unverifiable_ids:
                 self._outbox.set_standby(message.message_id, True, now_s)
             elif not leases.get(author):
                 # An author sends what it has just written at once.

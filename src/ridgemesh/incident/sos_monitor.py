@@ -9,6 +9,7 @@ from contextlib import suppress
 from hashlib import sha256
 
 from ridgemesh.core.errors import InputError, NotFoundError, StorageError
+from ridgemesh.incident.leases import TASK_LEASE_ID_BYTES
 from ridgemesh.incident.sos import SOS_EXPIRY_S, SosAlert, SosService
 from ridgemesh.incident.void_ends import list_void_ends
 from ridgemesh.messaging.messenger import Messenger
@@ -31,7 +32,6 @@ from ridgemesh.messaging.versioned.alert_notices import (
 from ridgemesh.messaging.versioned.kinds import RecordKind
 
 _POLL_INTERVAL_S = 3.0  # Each poll also renews the leases.
-_LEASE_ID_BYTES = 8
 _TRANSIT_TIME_S_MAX = 600.0  # A repetition and the end of its SOS can be in transit together for this long.
 _RELAY_DELAY_S = 90.0  # Leaves time for the sender's own copies of its cancellation.
 
@@ -124,11 +124,9 @@ class SosMonitor:
 
     def _undo_void_ends(self, notice_id: bytes, now_s: float) -> None:
         """Rebuild the record without the void notices, and reopen the SOS unless a valid notice ends it."""
-        service, void_ids, state = (
-            self._service,
-            self._void_ids[notice_id],
-            self._service.read_state(notice_id)[1],
-        )
+        service = self._service
+        void_ids = self._void_ids[notice_id]
+        state = self._service.read_state(notice_id)[1]
         if state.has_ended and self._checked_states.get(notice_id) != (state, void_ids):
             with self._store.open_transaction():
                 delete_held_records(self._store, RecordKind.ALERT, notice_id)
@@ -176,5 +174,5 @@ class SosMonitor:
         if not isinstance(alert.message, InboxMessage):
             return False
         self._is_waiting |= alert.message.is_to_command
-        lease_id = sha256(get_notice(alert.message).notice_id).digest()[:_LEASE_ID_BYTES]
+        lease_id = sha256(get_notice(alert.message).notice_id).digest()[:TASK_LEASE_ID_BYTES]
         return not alert.message.is_to_command or self._acquire_lease(lease_id, now_s)

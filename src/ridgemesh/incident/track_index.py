@@ -9,6 +9,7 @@ from operator import sub
 
 import msgspec
 
+from ridgemesh.messaging.delivery.location_codec import UNITS_PER_DEGREE
 from ridgemesh.messaging.store import tracks
 from ridgemesh.messaging.store.messages import MessageStore
 from ridgemesh.messaging.store.tracks import ReportSummary
@@ -16,7 +17,6 @@ from ridgemesh.messaging.track_lines import GAP_S, HOUR_S, TrackChunk, TrackCloc
 from ridgemesh.messaging.track_report import FIX_INTERVAL_S, TrackFix
 
 RETENTION_S = 7 * 24 * HOUR_S
-UNITS_PER_DEGREE = 100_000
 
 _ROW_COUNT_PER_STEP = 200
 

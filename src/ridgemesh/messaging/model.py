@@ -12,6 +12,7 @@ from ridgemesh.crypto.stored_proof import ProofScheme, StoredProof
 
 TEXT_BYTES_MAX = 4096
 PAYLOAD_TYPE_MAX = 2**31 - 1
+UNIX_TIME_S_MAX = 2**33  # A stored or received time beyond the year 2242 is invalid.
 EXPIRY_S_MAX = 366 * 86_400
 DEFAULT_EXPIRY_S = 2 * 86_400  # A day out of range, and another for the backlog and the proof's return.
 CALLOUT_EXPIRY_S = 3600  # A call-out is useful only for a short time.

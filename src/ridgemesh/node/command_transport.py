@@ -179,7 +179,7 @@ class CommandTransport(MemberTransport):
         )
         if not is_envelope or key in self._delivery_ids:
             super()._receive_delivery(sender, delivery, now_s)
-        elif self._has_room(now_s) or packet.is_emergency or key in self._requests:
+        elif self._has_queue_capacity(now_s) or packet.is_emergency or key in self._requests:
             request = self._requests.setdefault(key, _Request(sender, delivery, now_s))
             if not delivery.flags & DeliveryFlag.COPY:
                 request.delivery = delivery
@@ -187,7 +187,7 @@ class CommandTransport(MemberTransport):
             result = DeliveryResult(delivery.delivery_id, COMMAND_ADDRESS, Result.BUSY, _BUSY_RETRY_DELAY_S)
             self._channel.send_message(sender, MessageType.DELIVERY_RESULT, result.encode(), now_s)
 
-    def _has_room(self, now_s: float) -> bool:
+    def _has_queue_capacity(self, now_s: float) -> bool:
         oldest_s = next((request.received_at_s for request in self._requests.values()), now_s)
         return len(self._requests) < _QUEUED_COUNT_MAX and now_s < oldest_s + _QUEUE_DELAY_S_MAX
 
@@ -259,17 +259,17 @@ class CommandTransport(MemberTransport):
             return
         request.replies = self._copy_replies.pop(key, request.replies)
         insert_bounded(self._delivery_ids, key, None, DELIVERY_ID_COUNT_MAX)
-        is_doubtful = request.is_rejected
+        is_proof_unreliable = request.is_rejected
         for entry_key in request.keys:
             proof_count = self._proof_counts.get(entry_key, 0) + 1
             insert_bounded(self._proof_counts, entry_key, proof_count, DELIVERY_ID_COUNT_MAX)
-            is_doubtful |= proof_count > _PROOF_COUNT_MAX
+            is_proof_unreliable |= proof_count > _PROOF_COUNT_MAX
         is_from_gateway = self._channel.roster.get_role(gateway) is Role.GATEWAY
         is_sole_recipient = is_from_gateway and not delivery.flags & DeliveryFlag.SEARCH
-        result = Result.UNKNOWN if is_doubtful and is_sole_recipient else Result.ACCEPTED
+        result = Result.UNKNOWN if is_proof_unreliable and is_sole_recipient else Result.ACCEPTED
         content = DeliveryResult(delivery.delivery_id, COMMAND_ADDRESS, result).encode()
         self._channel.send_message(gateway, MessageType.DELIVERY_RESULT, content, now_s)
-        is_competing = is_doubtful or not is_sole_recipient
+        is_competing = is_proof_unreliable or not is_sole_recipient
         for packet in request.replies:
             reply = self._create_reply(delivery, packet, is_competing, now_s)
             is_proof = packet.kind in (PacketKind.PROOF, PacketKind.BUNDLE) and request.keys

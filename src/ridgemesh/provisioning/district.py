@@ -368,7 +368,7 @@ class District:
         """Return a new `console.pem` for the member `name`."""
         member = self.resolve_member(name)
         if member.is_revoked or member.role not in MEMBER_ENDPOINT_ROLES:
-            raise InputError(f"{member.call_sign!r} is revoked, or is no handheld or coordinator")
+            raise InputError(f"{member.call_sign!r} is revoked, or is not a handheld or coordinator")
         return self._console_authority.issue_certificate(member.address)
 
     @cached_property

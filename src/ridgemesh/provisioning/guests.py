@@ -124,10 +124,8 @@ class Delegate:
                 if identity := identities.get(applicant):
                     name = format_directory_name(applicant)
                     name += f"_{certificate.member.short_address}" * (staging_directory / name).exists()
-                    layout, directories[certificate] = (
-                        NodeLayout(staging_directory / name),
-                        output_directory / name,
-                    )
+                    layout = NodeLayout(staging_directory / name)
+                    directories[certificate] = output_directory / name
                     layout.directory.mkdir(mode=0o700)
                     for path, data in format_node_files(layout, config, identity, credentials).items():
                         create_private_file(path, data)
@@ -144,15 +142,13 @@ class Delegate:
         member = roster.find_record(resolve_address(name, roster))
         stored = roster.certificates.get_certificate(member.short_address) if member else None
         if member is None or stored is None or not stored.is_guest or stored.member.address != member.address:
-            raise InputError(f"{name!r} is no guest; admit spare radios with `ridgemesh guest add`")
+            raise InputError(f"{name!r} is not a guest; admit spare radios with `ridgemesh guest add`")
         if roster.get_refusal(member.short_address) is RefusalCause.REVOKED:
             raise InputError(
                 f"{name!r} or the coordinator that admitted it is revoked; admit it with a new key"
             )
-        member, expiry_min_s = (
-            stored.member._replace(team=member.team if team is None else team),
-            stored.expiry_s + _RENEWAL_S_MIN,
-        )
+        member = stored.member._replace(team=member.team if team is None else team)
+        expiry_min_s = stored.expiry_s + _RENEWAL_S_MIN
         delegation = next(
             (item for item in self._list_delegations() if member.short_address in item.addresses), None
         )
@@ -162,10 +158,8 @@ class Delegate:
             ((address, delegation),) = self._list_free_slots(1)
             member = member._replace(short_address=address)
         certificate = self._certify_guest(member, delegation, lifetime_s, expiry_min_s)
-        holders, update_file = (
-            self.read_holders() | {member.address.hex(): holder},
-            self._encode_update_file(),
-        )
+        holders = self.read_holders() | {member.address.hex(): holder}
+        update_file = self._encode_update_file()
         self._save_guests()
         for path, data in (self._holders_path, json.dumps(holders).encode()), (update_path, update_file):
             with convert_storage_errors(f"write {path}"):
@@ -201,7 +195,7 @@ class Delegate:
             for address in list_free_addresses(self.roster, delegation.addresses):
                 slots.setdefault(address, delegation)
         if len(slots) < count:
-            raise InputError(f"the delegation has room for {len(slots)} more guests, not {count}")
+            raise InputError(f"the delegation has slots for {len(slots)} more guests, not {count}")
         return list(slots.items())[:count]
 
     def _certify_guest(

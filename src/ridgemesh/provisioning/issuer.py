@@ -107,7 +107,7 @@ class Issuer:
     def delegate_guests(self, coordinator: Member, guest_count: int, expiry_s: int) -> Delegation:
         """Renewing a delegation for as many guests keeps its addresses, so that they can be renewed too."""
         if coordinator.role is not Role.COORDINATOR or coordinator.is_revoked:
-            raise InputError(f"{coordinator.call_sign!r} is revoked or is no coordinator")
+            raise InputError(f"{coordinator.call_sign!r} is revoked or is not a coordinator")
         if not 0 < guest_count <= HANDHELD_BLOCK_SIZE:
             raise InputError(f"a delegation is for 1 to {HANDHELD_BLOCK_SIZE} guests, not {guest_count}")
         own = [item for item in self._list_valid_delegations() if item.delegate == coordinator.short_address]

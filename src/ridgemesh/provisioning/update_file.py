@@ -137,7 +137,7 @@ def _parse_certified_file(data: bytes) -> UpdateFile:
         delegate = roster.get_member(contents.delegate)
         if delegate is None or delegate.role is not Role.COORDINATOR:
             raise InputError(
-                f"update file is from short address {contents.delegate}, which is no coordinator"
+                f"update file is from short address {contents.delegate}, which is not a coordinator"
             )
         issuer_public_key = delegate.public_key
     return UpdateFile(roster, contents.wrapped_keys, issuer_public_key, contents.snapshot)

@@ -191,7 +191,7 @@ class EventReplayer:
 
 
 def get_node_name(event: Event) -> str | None:
-    """Return the node whose driver performs `event`, or None if it is no send or fault."""
+    """Return the node whose driver performs `event`, or None if it is not a send or a fault."""
     if isinstance(event, SendEvent | CalloutEvent):
         return event.sender
     return event.node if isinstance(event, FaultEvent) else None

@@ -77,7 +77,7 @@ def test_power_losses_over_several_laps_lose_no_confirmed_part_and_invent_none(s
             while True:
                 ring.released_position = max(ring.released_position, ring.end_position - PAGE_BYTES)
                 part = random.randbytes(random.randrange(40, PART_BYTES_MAX))
-                assert ring.has_room(len(part))
+                assert ring.has_capacity(len(part))
                 ring.append_part(part)
                 positions[part] = ring.end_position - len(part)
         released_position = ring.released_position

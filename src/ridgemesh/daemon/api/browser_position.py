@@ -15,7 +15,7 @@ from ridgemesh.daemon.position_reports import PositionReporter
 from ridgemesh.messaging.clock import HostPort
 from ridgemesh.messaging.model import Location
 
-_FRESH_FIX_AGE_MAX_S = 60
+FRESH_FIX_AGE_MAX_S = 60
 
 _GetFix = Callable[[], tuple[Location, float] | None]
 
@@ -49,7 +49,7 @@ class BrowserPosition:
         """Return the best location of either source, with its system time."""
         receiver_fix, utc_s = self._get_receiver_fix(), time.time()
         fix_time_s = utc_s - (self._host.get_uptime_s() - self._fix_uptime_s)
-        if receiver_fix and receiver_fix[1] > min(fix_time_s, utc_s - _FRESH_FIX_AGE_MAX_S):
+        if receiver_fix and receiver_fix[1] > min(fix_time_s, utc_s - FRESH_FIX_AGE_MAX_S):
             return receiver_fix
         return (self._location, fix_time_s) if self._location else None
 
@@ -60,6 +60,6 @@ class BrowserPosition:
         if now_s - age_s > self._fix_uptime_s:
             self._location, self._fix_uptime_s = location, now_s - age_s
             # A stale fix would consume the interval, and delay the report of a current one.
-            if age_s <= _FRESH_FIX_AGE_MAX_S and (fix := self.get_fix()) and fix[0] is location:
+            if age_s <= FRESH_FIX_AGE_MAX_S and (fix := self.get_fix()) and fix[0] is location:
                 self._reporter.offer_fix(*fix, now_s)
         return {}

@@ -21,11 +21,10 @@ from ridgemesh.incident.search.people import PersonStatus, read_people
 from ridgemesh.incident.search.records import get_incident_log
 from ridgemesh.incident.search.shapes import list_shapes
 from ridgemesh.incident.timeline import Timeline
+from ridgemesh.messaging.model import UNIX_TIME_S_MAX
 from ridgemesh.messaging.store.snapshot import open_snapshot
 from ridgemesh.messaging.versioned.kinds import TeamField
 from ridgemesh.node.validation import Number, Text
-
-_TIME_S_MAX = 2**33
 
 
 class _VoiceRequest(TypedDict, total=False):
@@ -74,7 +73,7 @@ class FormApi:
             raise NotFoundError(f"form is {name!r:.80}, expected one of {', '.join(FORMS)}")
         incident = resolve_incident(context.store, query.get("incident"))
         since_s = max(query.get("since_s", 0), incident.opened_at_s)
-        until_s = min(query.get("until_s", utc_s), incident.end_s, _TIME_S_MAX)
+        until_s = min(query.get("until_s", utc_s), incident.end_s, UNIX_TIME_S_MAX)
         if since_s >= until_s:
             raise InputError(f"the period is empty, or lies outside the incident {incident.name!r}")
         teams, briefing = self._list_team_sheets(), read_briefing(context).text

@@ -9,7 +9,7 @@ from microdot import Request
 from msgspec import Meta
 
 from ridgemesh.core.errors import InputError
-from ridgemesh.daemon.api.browser_position import measure_fix_age_s
+from ridgemesh.daemon.api.browser_position import FRESH_FIX_AGE_MAX_S, measure_fix_age_s
 from ridgemesh.daemon.api.http_server import HttpServer
 from ridgemesh.daemon.api.mailbox import Mailbox, format_answer, format_location, parse_location
 from ridgemesh.daemon.api.request_schema import (
@@ -20,11 +20,7 @@ from ridgemesh.daemon.api.request_schema import (
     SinceQuery,
     Unsigned,
 )
-from ridgemesh.daemon.api.validation import (
-    parse_body,
-    parse_hexadecimal,
-    parse_query,
-)
+from ridgemesh.daemon.api.validation import parse_body, parse_hexadecimal, parse_query
 from ridgemesh.daemon.incident_schema import (
     ConversationRecord,
     DeliveryRecord,
@@ -62,8 +58,6 @@ from ridgemesh.messaging.track_lines import split_lines
 from ridgemesh.node.names import match_team, resolve_address
 
 _BATCH_GAP_S = 0.005  # Another request takes several turns of the event loop.
-
-_FRESH_FIX_AGE_MAX_S = 60
 
 
 class _PositionsQuery(TypedDict, total=False):
@@ -251,9 +245,9 @@ class IncidentApi:
             else None
         )
         # A console sends its last fix in any case, since a restart can take the GPS fix from the node.
-        if position is None or fix_age or utc_s - fix_time_s > _FRESH_FIX_AGE_MAX_S:
+        if position is None or fix_age or utc_s - fix_time_s > FRESH_FIX_AGE_MAX_S:
             own_position = self.find_own_position()
-            threshold_s = min(fix_time_s, utc_s - _FRESH_FIX_AGE_MAX_S)
+            threshold_s = min(fix_time_s, utc_s - FRESH_FIX_AGE_MAX_S)
             if position is None or (own_position and own_position.fixed_at_s > threshold_s):
                 position = own_position
         with self._mailbox.open_submission() as now_s:

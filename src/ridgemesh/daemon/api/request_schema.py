@@ -15,13 +15,6 @@ class NoFields(TypedDict):
     pass
 
 
-class LocationFields(TypedDict, total=False):
-    lat: Required[Number]
-    lon: Required[Number]
-    altitude_m: Number
-    accuracy_m: Number
-
-
 class AnswerRequest(TypedDict, total=False):
     is_coming: Required[bool]
     arrival_delay_s: Number

@@ -99,7 +99,7 @@ class CalTopoFeed:
         self._unverified_positions = {
             position
             for position in positions - ((self._known_positions or set()) - self._unverified_positions)
-            if self._is_clock_in_doubt(position)
+            if self._needs_server_time(position)
         }
         if now_s < self._clock_request_due_s or not self._unverified_positions:
             return
@@ -112,7 +112,7 @@ class CalTopoFeed:
             self._is_last_fix_old = False
         self._clock_request_due_s, self._unverified_positions = now_s + _CLOCK_REQUEST_INTERVAL_S, set()
 
-    def _is_clock_in_doubt(self, position: Position) -> bool:
+    def _needs_server_time(self, position: Position) -> bool:
         if self._server_offset_s == math.inf and self._find_postdated_time_s(position) is not None:
             return True
         return self._find_sender_time_s(position) is not None and not self._is_fresh(position)

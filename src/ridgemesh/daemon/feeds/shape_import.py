@@ -168,7 +168,7 @@ def _generate_geojson_features(document: Any) -> Iterator[_Feature]:
         case {"properties": _}:
             pass
         case _:
-            raise ValueError(f"{json.dumps(document):.60} is no feature or geometry")
+            raise ValueError(f"{json.dumps(document):.60} is not a feature or geometry")
 
 
 def _generate_gpx_features(root: Element) -> Iterator[_Feature]:

@@ -9,6 +9,7 @@ from io import StringIO
 
 from ridgemesh.daemon.feeds.text import format_utc, replace_invalid_characters
 from ridgemesh.incident.timeline import Timeline, TimelineEvent
+from ridgemesh.messaging.model import UNIX_TIME_S_MAX
 
 # A spreadsheet that splits at semicolons or tabs ignores the quotes, so a cell can also start inside a text.
 _FORMULA_START = re.compile(r'^(?=[\t\r])|(?:^|(?<=[;\t\r\n]))(?=[ "]*[-=+@])')
@@ -35,7 +36,7 @@ def generate_csv(timeline: Timeline) -> Iterator[str]:
 
 def _format_written_time(event: TimelineEvent) -> str:
     """An outsider chooses any number for it."""
-    return format_utc(event.written_at_s) if 0 <= event.written_at_s < 2**33 else ""
+    return format_utc(event.written_at_s) if 0 <= event.written_at_s < UNIX_TIME_S_MAX else ""
 
 
 def _format_csv_row(values: tuple[object, ...]) -> str:

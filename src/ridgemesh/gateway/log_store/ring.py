@@ -50,12 +50,12 @@ class PartRing:
         retained_bytes = max(self.end_position - self.released_position, 0)
         return 100 * retained_bytes // (max(self._page_count - 1, 1) * PAGE_BYTES)
 
-    def has_room(self, size_bytes: int) -> bool:
+    def has_capacity(self, size_bytes: int) -> bool:
         page_number = self._get_next_position(size_bytes) // PAGE_BYTES
         return (page_number + 1 - self._page_count) * PAGE_BYTES <= self.released_position
 
     def append_part(self, part: bytes) -> int:
-        """Store `part` durably, and return the number of bytes written. Check `has_room` first."""
+        """Store `part` durably, and return the number of bytes written. Check `has_capacity` first."""
         start = position = self._get_next_position(len(part))
         data = b""
         if start % PAGE_BYTES == 0:

@@ -87,7 +87,7 @@ class LogStore:
     def store_part(self, part: bytes) -> bool:
         """Return whether `part` is now durable. May raise `MalformedPacketError`."""
         parse_part(part)
-        if self._ring and self._ring.has_room(len(part)):
+        if self._ring and self._ring.has_capacity(len(part)):
             self._has_failed = True
             with suppress(StorageError):
                 self.written_bytes += self._ring.append_part(part)
@@ -160,7 +160,7 @@ class LogStore:
             runs[part.stream_id] = Run(
                 part.stream_id, min(first, part.first_sequence), max(last, part.end_sequence)
             )
-        can_store = ring.has_room(PART_BYTES_MAX) and not self._has_failed
+        can_store = ring.has_capacity(PART_BYTES_MAX) and not self._has_failed
         self._has_failed = False  # The next write shows whether the flash has recovered.
         return Summary(
             poll.request_id,

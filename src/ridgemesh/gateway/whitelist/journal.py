@@ -64,10 +64,6 @@ class Journal:
         self._hash_key = blake2s(secret, person=b"journal").digest()
         self._tick_count = max(map(self._read_tick_count, _HEADER_OFFSETS))
 
-    @property
-    def tick_count(self) -> int:
-        return self._tick_count
-
     def advance_tick(self) -> None:
         self._tick_count += 1
         header = _HEADER.pack(_MAGIC, FORMAT_VERSION, self._tick_count)

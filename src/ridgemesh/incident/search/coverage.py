@@ -14,7 +14,7 @@ import shapely
 from ridgemesh.incident.search.geometry import Dimension
 from ridgemesh.incident.search.planar import project_geometry
 from ridgemesh.incident.search.shapes import Shape
-from ridgemesh.incident.track_index import UNITS_PER_DEGREE
+from ridgemesh.messaging.delivery.location_codec import UNITS_PER_DEGREE
 from ridgemesh.messaging.track_lines import GAP_S, HOUR_S, TrackChunk
 
 SAMPLE_COUNT = 4000

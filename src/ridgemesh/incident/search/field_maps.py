@@ -85,10 +85,8 @@ class FieldMaps:
 
     def send_updates(self, messenger: Messenger, now_s: float) -> None:
         """Send each handheld its missing values, starting with its team's shapes without their notes."""
-        updates, delayed_members = (
-            {member: self._list_updates(member) for member in self._members},
-            set[Member](),
-        )
+        updates = {member: self._list_updates(member) for member in self._members}
+        delayed_members = set[Member]()
         for is_first in True, False:
             groups: defaultdict[tuple[bytes, str], list[Member]] = defaultdict(list)
             for member, records in updates.items():

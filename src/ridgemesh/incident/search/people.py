@@ -11,7 +11,14 @@ from ridgemesh.incident.search.radio_log import LogLine, create_line_record
 from ridgemesh.incident.search.records import clean_line, get_incident_log, log_records, write_fields
 from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.messenger import Messenger
-from ridgemesh.messaging.model import COMMAND_RECIPIENT, OutboxMessage, PayloadType, TypedPayload, get_notice
+from ridgemesh.messaging.model import (
+    COMMAND_RECIPIENT,
+    UNIX_TIME_S_MAX,
+    OutboxMessage,
+    PayloadType,
+    TypedPayload,
+    get_notice,
+)
 from ridgemesh.messaging.store.groups import find_last_sent_callout
 from ridgemesh.messaging.store.messages import MessageStore
 from ridgemesh.messaging.store.payloads import list_received_payloads
@@ -181,4 +188,6 @@ def _encode_status(status: PersonStatus, utc_s: float) -> int:
 def _parse_status(value: Value) -> tuple[PersonStatus, float]:
     """Return the status and its Unix time. An unknown status is read as `DEPLOYED`."""
     time_s, index = divmod(value.data if isinstance(value.data, int) else -1, _STATUS_COUNT_MAX)
-    return dict(enumerate(PersonStatus)).get(index, PersonStatus.DEPLOYED), min(max(time_s, 0), 2**33)
+    return dict(enumerate(PersonStatus)).get(index, PersonStatus.DEPLOYED), min(
+        max(time_s, 0), UNIX_TIME_S_MAX
+    )

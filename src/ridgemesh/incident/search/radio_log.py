@@ -9,6 +9,7 @@ from ridgemesh.backbone.serialization import pack_value, unpack_value
 from ridgemesh.core.errors import InputError, MalformedPacketError
 from ridgemesh.incident.search.records import clean_line, get_incident_log, log_records
 from ridgemesh.messaging.context import MessagingContext
+from ridgemesh.messaging.model import UNIX_TIME_S_MAX
 from ridgemesh.messaging.store.messages import MessageStore
 from ridgemesh.messaging.store.versioned import read_record, read_records
 from ridgemesh.messaging.versioned.core import VersionedRecord, create_constant
@@ -21,7 +22,6 @@ _ID_BYTES = 8
 _PARTY_LENGTH_MAX = 60
 _TEXT_LENGTH_MAX = 500
 _CLOCK_TOLERANCE_S = 60
-_TIME_S_MAX = 2**33
 
 
 class LogLine(NamedTuple):
@@ -78,5 +78,5 @@ def _parse_line(record: VersionedRecord) -> Iterator[LogLine]:
     with suppress(MalformedPacketError):
         match unpack_value(record.get_bytes(0)):
             case [float(time_s), str(kind), str(sender), str(recipient), str(text), str(author), *rest]:
-                if 0 <= time_s < _TIME_S_MAX:
+                if 0 <= time_s < UNIX_TIME_S_MAX:
                     yield LogLine(time_s, kind, sender, recipient, text, author, *map(str, rest[:1]))

@@ -133,11 +133,9 @@ class Checkpoints:
         if isinstance(response, CheckpointProgress):
             transfer.offset = response.size_bytes
         elif response.label != transfer.label:  # The gateway has a newer checkpoint.
-            transfer.label, transfer.data, transfer.offset = (
-                self._check_label(gateway, response.label),
-                b"",
-                0,
-            )
+            transfer.label = self._check_label(gateway, response.label)
+            transfer.data = b""
+            transfer.offset = 0
         else:
             transfer.data += response.data
             transfer.offset = len(transfer.data)

@@ -92,10 +92,8 @@ class Follower:
         if heartbeat.digest == self._publisher.compute_digest():
             self.has_failed = False
         elif self._needs_inventory(heartbeat, was_offline, now_s):
-            self._offers.setdefault(peer, _Offer(now_s)).digest, self._inventory_at_s = (
-                heartbeat.digest,
-                now_s,
-            )
+            self._offers.setdefault(peer, _Offer(now_s)).digest = heartbeat.digest
+            self._inventory_at_s = now_s
         self._send_request(now_s)
 
     def receive_push(self, peer: int, push: Push, now_s: float) -> None:
@@ -203,10 +201,8 @@ class Follower:
             if runs or offer.digest is not None:
                 self._offers[peer], link = offer, self._publisher.peers[peer].link
                 request_id, self._requested_runs = create_request_id(now_s), runs
-                self._request, self._deadline_s = (
-                    (peer, request_id),
-                    now_s + link.get_timeout_s(self.initial_timeout_s),
-                )
+                self._request = peer, request_id
+                self._deadline_s = now_s + link.get_timeout_s(self.initial_timeout_s)
                 if offer.digest is None:
                     self._send_message(
                         peer, Fetch(request_id, runs[:RUN_COUNT_MAX], link.window_bytes), now_s

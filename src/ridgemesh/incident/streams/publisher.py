@@ -81,13 +81,13 @@ class Publisher:
     def compute_digest(self) -> int:
         return crc32(self._streams.get_bucket_digests())
 
-    def select_greeted_peers(self, now_s: float) -> list[int]:
+    def select_join_peers(self, now_s: float) -> list[int]:
         """Return all peers, or a sample if many are online, since a hub failure makes all of them rejoin."""
         online = self.list_online_peers(now_s)
         is_many = len(online) > _HEARTBEAT_PEER_COUNT_MAX
         return self._random.sample(online, _HEARTBEAT_PEER_COUNT_MAX // 2) if is_many else self._list_peers()
 
-    def greet_peers(self, peers: list[int], now_s: float) -> None:
+    def send_join_heartbeats(self, peers: list[int], now_s: float) -> None:
         self._heartbeat_due_s = now_s + HEARTBEAT_INTERVAL_S * self._random.uniform(0.5, 1)
         for address in peers:
             self.send_heartbeat(address, now_s, requests_reply=True, is_joining=True)

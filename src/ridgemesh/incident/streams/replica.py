@@ -101,7 +101,7 @@ class StreamReplica:
         is_lagging = self.follower.measure_lag_s(self._active_at_s) > LAG_S_MAX + self.get_round_trip_s()
         is_early = self._active_at_s < self._prompt_reply_deadline_s or not self._is_registered
         is_checking = self.is_joining and (is_early or self._is_fetching())
-        return is_checking or is_lagging or self.reader.is_lacking or self._checkpoints.is_reading
+        return is_checking or is_lagging or self.reader.has_missing_entries or self._checkpoints.is_reading
 
     def is_log_incomplete(self, now_s: float) -> bool:
         """Return whether entries are being fetched, or a first reply is still expected."""
@@ -136,7 +136,7 @@ class StreamReplica:
         if not self.is_joining:
             self._join_deadline_s = now_s + _JOIN_TIMEOUT_S
         self.is_joining, self._active_at_s, self._heard_at_s = True, now_s, -math.inf
-        peers = self.publisher.select_greeted_peers(now_s)
+        peers = self.publisher.select_join_peers(now_s)
         self._awaited_peers, self._reply_deadline_s = set(peers), now_s + timeout_s
         self._prompt_reply_deadline_s = now_s + _REPLY_TIMEOUT_S
         with self.errors:
@@ -145,7 +145,7 @@ class StreamReplica:
         self.handle_membership_change(now_s)
         self.follower.start_join(timeout_s)
         self.reader.start_join(timeout_s, now_s)
-        self.publisher.greet_peers(peers, now_s)
+        self.publisher.send_join_heartbeats(peers, now_s)
         self._update_state(now_s)
 
     def handle_membership_change(self, now_s: float) -> None:
@@ -281,10 +281,8 @@ class StreamReplica:
             if streams.own_end > end_sequence:
                 self.publish_rows(is_urgent, now_s)
                 self.writer.schedule_write(is_urgent, now_s)  # The node may stop soon after an outcome.
-            self._change_counts, self._numbering_retry_s = (
-                (log.change_count, log.message_change_count),
-                -math.inf,
-            )
+            self._change_counts = (log.change_count, log.message_change_count)
+            self._numbering_retry_s = -math.inf
             for key in keys:
                 if sequence := streams.get_own_sequence(key):
                     self.commits.add_wait(key, sequence, now_s)
@@ -360,7 +358,12 @@ class StreamReplica:
 
     def _is_fetching(self) -> bool:
         has_span = any(store.span for store in self.reader.stores.values())
-        return has_span or self.reader.is_lacking or self._checkpoints.is_reading or not self.follower.is_idle
+        return (
+            has_span
+            or self.reader.has_missing_entries
+            or self._checkpoints.is_reading
+            or not self.follower.is_idle
+        )
 
     def _update_state(self, now_s: float) -> None:
         with self.errors:

@@ -35,7 +35,7 @@ class Store:
     summary: Summary | None = None  # The most recent response to a poll.
     can_store: bool = True  # False after the gateway has refused a write.
     is_awaited: bool = True  # The first poll since the registration at the hub is unanswered.
-    is_lacking: bool = False  # The last range checked had entries that this log lacked.
+    has_missing_entries: bool = False  # The last range checked had entries that this log lacked.
     timer_s: float = -math.inf
     request_id: int = 0  # The id of the outstanding request, or 0.
     poll_due_s: float = -math.inf
@@ -83,8 +83,8 @@ class StoreReader:
         return self._first_responses is not None
 
     @property
-    def is_lacking(self) -> bool:
-        return any(store.is_lacking for store in self.stores.values())
+    def has_missing_entries(self) -> bool:
+        return any(store.has_missing_entries for store in self.stores.values())
 
     def get_timeout_s(self, gateway: int) -> float:
         """Return the timeout of a request to `gateway`, or 0 if its store is unresponsive."""
@@ -137,12 +137,8 @@ class StoreReader:
             store.checked, store.unreadable_position, store.end_position = RangeSet(), math.inf, 0
         if summary.end_position > store.end_position:
             store.end_position, store.end_seen_at_s = summary.end_position, now_s
-        store.summary, store.span, store.can_store, store.is_awaited = (
-            summary,
-            summary,
-            summary.can_store,
-            False,
-        )
+        store.summary = store.span = summary
+        store.can_store, store.is_awaited = summary.can_store, False
         if summary.is_owner:
             store.poll_due_s = min(store.poll_due_s, now_s + OWNER_POLL_INTERVAL_S)
         store.checked.add_range(0, summary.store_start_position)
@@ -197,10 +193,10 @@ class StoreReader:
         store.request_id, store.is_awaited = 0, False
         store.poll_due_s = now_s
         if self._is_passive:
-            store.span, store.is_lacking = None, False
+            store.span, store.has_missing_entries = None, False
             store.poll_due_s += _STANDBY_POLL_INTERVAL_S * self._random.uniform(0.2, 1)
         elif store.link.timeout_count >= _TIMEOUT_COUNT_MAX:
-            store.span, store.is_lacking = None, False
+            store.span, store.has_missing_entries = None, False
             store.poll_due_s += min(2.0 ** min(store.link.timeout_count, 8), _RETRY_INTERVAL_S_MAX)
 
     def _finish_request(self, gateway: int, store: Store, now_s: float) -> None:
@@ -236,12 +232,12 @@ class StoreReader:
             ):
                 return None
             self._reading.add(gateway)
-            store.is_lacking = True
+            store.has_missing_entries = True
             start, end = store.checked.list_gaps(store.span.start_position, store.span.end_position)[-1]
             return Read(request_id, start, end, _cover_runs(runs), store.link.window_bytes)
         if gaps and store.is_responsive:
             return Poll(request_id, self._can_own, boot_id, held_position, *gaps[-1])
-        store.is_lacking = False
+        store.has_missing_entries = False
         return None
 
     def _check_span(self, store: Store) -> list[Run]:
@@ -254,7 +250,7 @@ class StoreReader:
         )
         if not runs:
             store.checked.add_range(span.start_position, span.end_position)
-            store.is_lacking &= not was_unread
+            store.has_missing_entries &= not was_unread
         if not store.checked.list_gaps(span.start_position, span.end_position):
             store.span = None
         return runs

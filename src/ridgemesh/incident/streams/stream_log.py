@@ -19,8 +19,8 @@ from ridgemesh.core.bounded import insert_bounded
 from ridgemesh.core.ranges import RangeSet
 from ridgemesh.core.sizes import ADDRESS_BYTES
 from ridgemesh.gateway.log_store.messages import Count, Run
-from ridgemesh.incident.log import IncidentLog, compute_entry_key
-from ridgemesh.incident.log_entries import ArchivedEntry
+from ridgemesh.incident.log import IncidentLog
+from ridgemesh.incident.log_entries import ArchivedEntry, compute_entry_key
 from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.store import log_rows, stream_rows
 from ridgemesh.messaging.store.deferred_sync import DeferredSync
@@ -118,10 +118,8 @@ class StreamLog:
             excluded.add_range(row_id, row_id + 1)
         gaps = excluded.list_gaps(self._first_new_row_id, head_row_id + 1)
         if includes_old_rows:
-            old_gaps, free_count = (
-                self._numbered_rows.list_gaps(1, self._first_new_row_id),
-                _ADOPTED_ROW_COUNT_MAX,
-            )
+            old_gaps = self._numbered_rows.list_gaps(1, self._first_new_row_id)
+            free_count = _ADOPTED_ROW_COUNT_MAX
             for index, (start, end) in enumerate(old_gaps):
                 if free_count > 0:
                     gaps.insert(index, (start, min(end, start + free_count)))

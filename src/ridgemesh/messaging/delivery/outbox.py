@@ -250,7 +250,7 @@ class Outbox:
         entry.first_sent_at_s = None
         entry.unsent_packets.clear()
         if has_progressed:
-            self._refund_overflow(entry, now_s)
+            self._reset_overflow_timer(entry, now_s)
             entry.flow.record_contact(now_s)
             entry.timeout_count = entry.flow.timeout_count = 0
             entry.flow.backlog_released_s = math.inf
@@ -426,7 +426,7 @@ class Outbox:
 
     def _adapt_to_proof(self, entry: OutboxEntry, now_s: float) -> None:
         """Update the congestion window and the pacing of the flow and of repairs."""
-        self._refund_overflow(entry, now_s)
+        self._reset_overflow_timer(entry, now_s)
         if entry.first_sent_at_s is None:
             if entry.is_repair:
                 self._repairs.postpone_repairs(now_s)
@@ -440,7 +440,7 @@ class Outbox:
         if entry.is_repair:
             self._repairs.record_success()
 
-    def _refund_overflow(self, entry: OutboxEntry, now_s: float) -> None:
+    def _reset_overflow_timer(self, entry: OutboxEntry, now_s: float) -> None:
         if entry.is_overflow and entry.window:
             self._overflow_times_s[entry.window] = now_s
 

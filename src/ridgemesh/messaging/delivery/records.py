@@ -202,10 +202,8 @@ def split_envelope_header(plaintext: bytes) -> tuple[EnvelopeHeader, bytes]:
     salt_start = 1 + 2 * (flags & 1)
     salt_end = salt_start + KEY_BYTES * (flags >> 1 & 1)
     author = int.from_bytes(plaintext[1:salt_start])
-    header, body = (
-        EnvelopeHeader(author, plaintext[salt_start:salt_end], bool(flags & 4)),
-        plaintext[salt_end:],
-    )
+    header = EnvelopeHeader(author, plaintext[salt_start:salt_end], bool(flags & 4))
+    body = plaintext[salt_end:]
     if not (flags & 8 and body):
         return header, body
     if body[0] == _UNCHANGED_KEYS_CODE:

@@ -63,7 +63,7 @@ class ReplyLinks:
         self.timer_s = now_s
 
     def record_invalid_packet(self, now_s: float) -> None:
-        """Record a packet that is no contact's message. A link request counts until it has carried one."""
+        """Record a packet other than a contact's message. A link request counts until it carries one."""
         self._flood_times_s.append(now_s)
         self.timer_s = now_s
 

@@ -182,7 +182,7 @@ class OutsiderTransfer:
         return packets
 
     def _create_single_packets(self, peer: Peer) -> list[Packet]:
-        """Use both token modes at first for a peer with a ratchet: it is no ridgemesh node, and reads one."""
+        """Try both token modes for a peer with a ratchet, which is not ridgemesh and supports only one."""
         is_first = peer.token_mode is None and not self._keys.count_unanswered_packets(peer.address, 0)
         packets = [self._create_packet(peer) for _ in range(2 if is_first and peer.ratchet else 1)]
         self._keys.count_unanswered_packets(peer.address, 1 - len(packets))  # They count as one attempt.

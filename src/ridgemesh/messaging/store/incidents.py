@@ -7,6 +7,7 @@ from collections.abc import Callable
 from contextlib import suppress
 from typing import NamedTuple
 
+from ridgemesh.messaging.model import UNIX_TIME_S_MAX
 from ridgemesh.messaging.store.checksums import format_row_mismatch_sql
 from ridgemesh.messaging.store.messages import MessageStore
 from ridgemesh.messaging.store.timeline import IS_POSITION_REPORT
@@ -15,7 +16,6 @@ from ridgemesh.messaging.versioned.core import VersionedRecord, create_constant
 from ridgemesh.messaging.versioned.kinds import IncidentField, RecordKind
 
 _TIME = struct.Struct(">d")
-_TIME_S_MAX = 2**33
 # The newest row stays, because SQLite would issue its id again.
 _ARCHIVED_ROWS = f"""
     FROM inbox WHERE received_at_s BETWEEN ? AND ? AND is_to_command AND {IS_POSITION_REPORT}
@@ -53,7 +53,7 @@ def _find_last_event(record: VersionedRecord, field: IncidentField) -> tuple[flo
     values = (value.data for value in record.get_values(field))
     items = (data for data in values if isinstance(data, bytes) and len(data) >= _TIME.size)
     events = ((_TIME.unpack_from(data)[0], data[_TIME.size :]) for data in items)
-    return max((event for event in events if 0 <= event[0] <= _TIME_S_MAX), default=None)
+    return max((event for event in events if 0 <= event[0] <= UNIX_TIME_S_MAX), default=None)
 
 
 def list_incidents(store: MessageStore) -> list[Incident]:

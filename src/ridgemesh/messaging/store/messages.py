@@ -1,49 +1,31 @@
 """The SQLite inbox, outbox and outsider keys. Every write is durable when its method returns."""
 
 import sqlite3
-import struct
 from collections.abc import Callable, Iterator, Sequence, Sized
 from contextlib import contextmanager, suppress
 from dataclasses import replace
-from operator import itemgetter
 from typing import Any, Literal, NamedTuple, TypeVar
 
 from ridgemesh.core.errors import InputError, StorageError
-from ridgemesh.crypto.bls import BLS_PUBLIC_KEY_BYTES, Statement
-from ridgemesh.crypto.proof import SHARE_ID_BYTES, get_share_signed_bytes
-from ridgemesh.crypto.stored_proof import ProofScheme, StoredProof
-from ridgemesh.messaging.model import (
-    Answer,
-    Content,
-    InboxMessage,
-    Location,
-    Marker,
-    MarkerKind,
-    MessageStatus,
-    Notice,
-    NoticeKind,
-    OutboxMessage,
-    PayloadType,
-    TypedPayload,
-    get_payload,
-)
+from ridgemesh.crypto.stored_proof import StoredProof
+from ridgemesh.messaging.model import Content, InboxMessage, MessageStatus, Notice, OutboxMessage
 from ridgemesh.messaging.store.checksums import (
     CHECKED_COLUMNS,
     HAS_MESSAGE_MISMATCH_SQL,
-    PAYLOAD_CHECKSUM_BYTES,
-    ROW_CHECKSUM_COLUMNS,
-    compute_message_checksum,
-    compute_payload_checksum,
-    compute_row_checksum,
     format_row_mismatch_sql,
-    has_message_mismatch,
-    has_payload_mismatch,
 )
 from ridgemesh.messaging.store.errors import DAMAGE_HINT
 from ridgemesh.messaging.store.errors import ConstraintError as ConstraintError
 from ridgemesh.messaging.store.errors import DamagedRowError as DamagedRowError
+from ridgemesh.messaging.store.message_rows import (
+    COSIGNED_STATEMENT,
+    encode_content,
+    encode_row_content,
+    parse_inbox_row,
+    parse_outbox_row,
+    verify_row,
+)
 from ridgemesh.messaging.store.versioned import merge_message, read_record
-from ridgemesh.messaging.track_report import TrackReport
 from ridgemesh.messaging.versioned.kinds import RecordKind
 
 PAGE_SIZE_DEFAULT = 100
@@ -53,7 +35,6 @@ LOST_MESSAGE_TEXT = "[This message was lost to database damage, and may not have
 DAMAGED_TEXT_PREFIX = "[Damaged on disk: the text or position may be wrong.] "
 DAMAGED_DETAILS_PREFIX = "[Damaged on disk: the sender, recipient, time or state may be wrong.] "
 UNUSED_PEER_COUNT_MAX = 512
-LOCATION_COLUMNS = ("lat", "lon", "altitude_m", "accuracy_m")
 
 _INBOX_COLUMNS = (
     "message_id",
@@ -72,13 +53,10 @@ _COPIED_COLUMNS = (
     " created_at_s, expires_at_s, is_emergency, is_lxmf, plaintext,"
     " written_at_s, clock_offset_s, order_key, fix_order_key, key_generation, command_salt, checksum"
 )
-_STATEMENT = struct.Struct(f"{BLS_PUBLIC_KEY_BYTES}s{len(get_share_signed_bytes(bytes(SHARE_ID_BYTES)))}s")
 _Message = TypeVar("_Message", InboxMessage, OutboxMessage)
 _RECORD_CARRIERS = "('payload', 'team', 'sos_ack', 'sos_cancel', 'sos_close', 'sos_open', 'marker_removal')"
 _WRITTEN_ORDER = ("list_row_id", "order_key", "row_id")
-_get_checked_values = itemgetter(*CHECKED_COLUMNS.split(", "))
 _EMPTY_CONTENT = dict.fromkeys(CHECKED_COLUMNS.split(", "))
-_ROW_VALUE_GETTERS = {table: itemgetter(*names) for table, names in ROW_CHECKSUM_COLUMNS.items()}
 
 
 class EncodedMessage(NamedTuple):
@@ -149,7 +127,7 @@ class MessageStore:
         """
         order = _WRITTEN_ORDER if is_written_order else ("row_id",)
         rows = self._select_page("inbox", limit, before_row_id, after_row_id, {}, order)
-        return list(map(_parse_inbox_row, rows))
+        return list(map(parse_inbox_row, rows))
 
     def list_outbox(
         self,
@@ -162,17 +140,17 @@ class MessageStore:
         """Return one page, ordered as in `list_inbox`, with the other coordinators' shared messages."""
         filters = {"status = ?": status}
         rows = self._select_page("outbox", limit, before_row_id, after_row_id, filters)
-        return list(map(_parse_outbox_row, rows))
+        return list(map(parse_outbox_row, rows))
 
     def select_inbox(self, clause: str, *parameters: object) -> list[InboxMessage]:
         """Return the messages that the SQL `clause`, which follows "FROM inbox", selects."""
         rows = self.execute_statement(f"SELECT inbox.* FROM inbox {clause}", *parameters)
-        return list(map(_parse_inbox_row, rows))
+        return list(map(parse_inbox_row, rows))
 
     def select_outbox(self, clause: str, *parameters: object) -> list[OutboxMessage]:
         """Return the messages that the SQL `clause`, which follows "FROM outbox", selects."""
         rows = self.execute_statement(f"SELECT outbox.* FROM outbox {clause}", *parameters)
-        return list(map(_parse_outbox_row, rows))
+        return list(map(parse_outbox_row, rows))
 
     @contextmanager
     def open_transaction(self) -> Iterator[None]:
@@ -206,7 +184,7 @@ class MessageStore:
 
     def get_outbox_message(self, message_id: bytes) -> OutboxMessage | None:
         rows = self.execute_statement("SELECT * FROM outbox WHERE message_id = ?", message_id)
-        return _parse_outbox_row(rows[0]) if rows else None
+        return parse_outbox_row(rows[0]) if rows else None
 
     def find_outbox_message(self, id_prefix: bytes) -> OutboxMessage | None:
         clause = "WHERE message_id BETWEEN ? AND ? LIMIT 1"
@@ -236,7 +214,7 @@ class MessageStore:
 
     def find_by_idempotency_key(self, idempotency_key: str) -> OutboxMessage | None:
         rows = self.execute_statement("SELECT * FROM outbox WHERE idempotency_key = ?", idempotency_key)
-        return _parse_outbox_row(rows[0]) if rows else None
+        return parse_outbox_row(rows[0]) if rows else None
 
     def find_replacement(self, message: OutboxMessage) -> OutboxMessage | None:
         """Return the message that was created by resending `message`, here or by another coordinator."""
@@ -267,7 +245,7 @@ class MessageStore:
         """Return each pending message with its `is_lxmf` and `plaintext`, oldest first."""
         query = "SELECT * FROM outbox WHERE status = 'pending' AND (? OR NOT is_shared) ORDER BY row_id"
         rows = self.execute_statement(query, includes_shared)
-        return [(_parse_outbox_row(row), bool(row["is_lxmf"]), row["plaintext"]) for row in rows]
+        return [(parse_outbox_row(row), bool(row["is_lxmf"]), row["plaintext"]) for row in rows]
 
     def list_pending_shared_ids(self) -> list[bytes]:
         """Return the ids in written order."""
@@ -293,7 +271,7 @@ class MessageStore:
             *recipients,
             limit,
         )
-        return list(map(_parse_outbox_row, rows))
+        return list(map(parse_outbox_row, rows))
 
     def add_outbox_message(
         self,
@@ -306,10 +284,10 @@ class MessageStore:
     ) -> OutboxMessage:
         """Save a message. `fix_age_s` is the age of a position report's fix; a notice has its own."""
         values: dict[str, Any] = encoded._asdict() | {"fix_age_s": fix_age_s}
-        values |= _encode_row_content(values.pop("content"))
+        values |= encode_row_content(values.pop("content"))
         values |= {"recipient": recipient, "expires_at_s": expires_at_s}
         values |= {"is_emergency": is_emergency, "idempotency_key": idempotency_key}
-        return self._merge_records(_parse_outbox_row(self._write_row("INSERT INTO outbox", values)[0]))
+        return self._merge_records(parse_outbox_row(self._write_row("INSERT INTO outbox", values)[0]))
 
     def merge_saved_records(self) -> None:
         """Merge the versioned records of every intact message, after a migration or a recovery."""
@@ -371,7 +349,7 @@ class MessageStore:
             " status = iif(status = 'pending', iif(is_lxmf, 'received', 'delivered'), status),"
             " plaintext = NULL",
             *proof[:-1],
-            b"".join(_STATEMENT.pack(*statement) for statement in proof.cosigned),
+            b"".join(COSIGNED_STATEMENT.pack(*statement) for statement in proof.cosigned),
             proven_at_s,
         )
         return self._merge_records(message)
@@ -379,20 +357,20 @@ class MessageStore:
     def add_inbox_message(self, message: InboxMessage, **order_columns: Any) -> InboxMessage:
         """Save the new `message` and return it with its assigned `row_id`."""
         values = {name: getattr(message, name) for name in _INBOX_COLUMNS}
-        values |= _encode_row_content(message.content) | order_columns
-        return self._merge_records(_parse_inbox_row(self._write_row("INSERT INTO inbox", values)[0]))
+        values |= encode_row_content(message.content) | order_columns
+        return self._merge_records(parse_inbox_row(self._write_row("INSERT INTO inbox", values)[0]))
 
     def update_inbox_message(
         self, row_id: int, content: Content | None = None, **columns: Any
     ) -> InboxMessage:
         """Change `columns` of an existing row, and its `content` unless that is None."""
         if content is not None:
-            columns |= _EMPTY_CONTENT | _encode_row_content(content)
-        return _parse_inbox_row(self._update_row("inbox", row_id, columns))
+            columns |= _EMPTY_CONTENT | encode_row_content(content)
+        return parse_inbox_row(self._update_row("inbox", row_id, columns))
 
     def update_outbox_message(self, row_id: int, **columns: Any) -> OutboxMessage:
         """Change `columns` of an existing row, other than its text and position."""
-        return _parse_outbox_row(self._update_row("outbox", row_id, columns))
+        return parse_outbox_row(self._update_row("outbox", row_id, columns))
 
     def _update_row(self, table: str, row_id: int, values: dict[str, Any]) -> sqlite3.Row:
         statement = (
@@ -410,7 +388,7 @@ class MessageStore:
         """Return whether the id of `message` is saved, and restore its content if a recovery marked it."""
         row = self._find_inbox_row(message.sender, message.message_id)
         if row and _has_damage_warning(row):
-            text = _encode_content(message.content).get("text", "")
+            text = encode_content(message.content).get("text", "")
             # An outsider can write the warning itself, and a longer text would exceed its charged quota.
             if len(text.encode()) <= len(row["text"].encode()):
                 self.update_inbox_message(row["row_id"], message.content)
@@ -575,13 +553,6 @@ def is_corruption(error: Exception) -> bool:
     return getattr(error, "sqlite_errorcode", 0) & 0xFF in (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_NOTADB)
 
 
-def verify_row(row: sqlite3.Row) -> sqlite3.Row:
-    """Return `row`, which has `row_id` and `CHECKED_COLUMNS`, or raise `DamagedRowError`."""
-    if has_message_mismatch(*_get_checked_values(row)):
-        raise DamagedRowError(row["row_id"])
-    return row
-
-
 def _get_resend_order(message: OutboxMessage) -> tuple[bool, float, bytes]:
     """Return a sort key that is equal at all coordinators, whose logs add the rows in any order.
 
@@ -603,102 +574,3 @@ def _has_damage_warning(row: sqlite3.Row) -> bool:
 
 def _get_upper_bound(hash_prefix: bytes) -> bytes:
     return hash_prefix.ljust(32, b"\xff")
-
-
-def _encode_row_content(content: Content) -> dict[str, Any]:
-    values = _encode_content(content)
-    payload = get_payload(content)
-    if isinstance(content, TrackReport):  # Its newest fix has the columns of a position.
-        payload = TypedPayload(PayloadType.TRACK_REPORT, content.trail)
-    if payload:
-        values |= {"payload_type": payload.payload_type}
-        values |= {"payload": payload.data + compute_payload_checksum(payload.payload_type, payload.data)}
-    text = values.get("text", "").encode()
-    return values | {"checksum": compute_message_checksum(text, *map(values.get, LOCATION_COLUMNS))}
-
-
-def _encode_content(content: Content) -> dict[str, Any]:
-    if isinstance(content, str):
-        return {"text": content}
-    if isinstance(content, Location):
-        return {name: getattr(content, name) for name in LOCATION_COLUMNS}
-    if isinstance(content, Marker):
-        return _encode_content(content.location) | {
-            "notice_kind": content.kind,
-            "text": content.text,
-            "is_point": True,
-        }
-    if isinstance(content, TypedPayload):  # The id lets the index find a resend.
-        notice_id = compute_payload_checksum(content.payload_type, content.data)
-        return {"notice_kind": "payload", "notice_id": notice_id}
-    if isinstance(content, Answer):  # Without a text it stays out of conversations, like a position report.
-        return {
-            "notice_kind": "answer",
-            "notice_id": content.callout_prefix,
-            "arrival_delay_s": content.arrival_delay_s,
-        }
-    values = {name: getattr(content, name) for name in ("notice_id", "text", "fix_age_s", "team", "members")}
-    location_values = _encode_content(content.location) if content.location else {}
-    return values | location_values | {"notice_kind": content.kind}
-
-
-def parse_content(row: sqlite3.Row | dict[str, Any]) -> Content:
-    location = None if row["lat"] is None else Location(*(row[name] for name in LOCATION_COLUMNS))
-    text: str = row["text"]
-    data = (row["payload"] or b"")[:-PAYLOAD_CHECKSUM_BYTES]
-    if row["notice_kind"] is None:
-        if location and row["payload_type"] == PayloadType.TRACK_REPORT:
-            return TrackReport(location.lat, location.lon, location.altitude_m, location.accuracy_m, data)
-        return location or text
-    if row["notice_kind"] == "payload":
-        return TypedPayload(row["payload_type"], data)
-    if row["notice_kind"] == "answer":
-        return Answer(row["notice_id"], row["arrival_delay_s"])
-    if location and row["is_point"]:
-        return Marker(MarkerKind(row["notice_kind"]), location, text)
-    return Notice(
-        NoticeKind(row["notice_kind"]),
-        row["notice_id"],
-        text,
-        location,
-        row["fix_age_s"],
-        row["team"],
-        row["members"],
-        data,
-    )
-
-
-def _parse_message_row(table: str, row: sqlite3.Row, *extra_columns: str) -> dict[str, Any]:
-    checksum = row["row_checksum"]
-    if checksum is not None and checksum != compute_row_checksum(*_ROW_VALUE_GETTERS[table](row)):
-        raise DamagedRowError(row["row_id"])
-    if has_payload_mismatch(row["payload_type"], row["payload"]):
-        raise DamagedRowError(row["row_id"])
-    names = "row_id", "message_id", "created_at_s", "clock_offset_s", *extra_columns
-    fields = {name: row[name] for name in names} | {"content": parse_content(verify_row(row))}
-    return fields | {name: bool(row[name]) for name in ("is_emergency", "is_point")}
-
-
-def _parse_inbox_row(row: sqlite3.Row) -> InboxMessage:
-    return InboxMessage(
-        **_parse_message_row("inbox", row, "sender", "received_at_s", "author"),
-        is_to_command=bool(row["is_to_command"]),
-        is_prompt=None if row["assigned_order_key"] is None else bool(row["is_prompt"]),
-        is_late=row["successor_row_id"] is not None,
-    )
-
-
-def _parse_outbox_row(row: sqlite3.Row) -> OutboxMessage:
-    names = "recipient", "expires_at_s", "proven_at_s", "order_key", "fix_order_key", "key_generation"
-    return OutboxMessage(
-        **_parse_message_row(
-            "outbox", row, *names, "signature", "signed_bytes", "public_key", "signer", "author"
-        ),
-        request_hash=row["request_hash"],
-        command_salt=row["command_salt"],
-        is_shared=bool(row["is_shared"]),
-        scheme=ProofScheme(row["scheme"]),
-        cosigned=tuple(map(Statement._make, _STATEMENT.iter_unpack(row["cosigned"]))),
-        status=MessageStatus(row["status"]),
-        written_at_s=row["created_at_s" if row["written_at_s"] is None else "written_at_s"],
-    )

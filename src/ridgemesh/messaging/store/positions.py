@@ -7,7 +7,8 @@ from typing import NamedTuple
 from ridgemesh.crypto.roster import Roster
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, Location
 from ridgemesh.messaging.store.checksums import format_checked_columns
-from ridgemesh.messaging.store.messages import MessageStore, verify_row
+from ridgemesh.messaging.store.message_rows import verify_row
+from ridgemesh.messaging.store.messages import MessageStore
 from ridgemesh.messaging.store.track_log import find_newest_fix
 from ridgemesh.messaging.store.tracks import list_received_points
 

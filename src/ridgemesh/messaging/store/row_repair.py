@@ -10,7 +10,7 @@ from typing import Any, NamedTuple
 from zlib import crc32
 
 from ridgemesh.core.errors import InputError
-from ridgemesh.messaging.model import COMMAND_RECIPIENT, Location
+from ridgemesh.messaging.model import COMMAND_RECIPIENT, UNIX_TIME_S_MAX, Location
 from ridgemesh.messaging.store.checksums import (
     AUXILIARY_CHECKSUM_COLUMNS,
     CHECKSUM_COLUMNS_BY_TABLE,
@@ -21,7 +21,8 @@ from ridgemesh.messaging.store.checksums import (
 )
 from ridgemesh.messaging.store.damage import list_tables
 from ridgemesh.messaging.store.database import SCHEMA_VERSION, open_database, upgrade_schema
-from ridgemesh.messaging.store.messages import DAMAGED_DETAILS_PREFIX, DAMAGED_TEXT_PREFIX, LOCATION_COLUMNS
+from ridgemesh.messaging.store.message_rows import LOCATION_COLUMNS
+from ridgemesh.messaging.store.messages import DAMAGED_DETAILS_PREFIX, DAMAGED_TEXT_PREFIX
 from ridgemesh.messaging.store.pages import PageReader, RawRecord, RecordChecks
 
 Row = dict[str, Any]
@@ -29,7 +30,6 @@ Row = dict[str, Any]
 _STORAGE_CLASSES = {"TEXT": "t", "BLOB": "b", "INTEGER": "ir", "REAL": "ir", "NUMERIC": "ir"}
 _DISTINCTIVE_COLUMN_COUNT_MIN = 3  # A shorter record outside its tree could be that of an index.
 _UNALTERED_COLUMNS = "row_id", "message_id", "sender", "recipient", "text", "is_emergency", "is_lxmf"
-_TIME_S_MAX = 2**33
 _ENUMERATED_BYTES_MAX = 8192  # The time to try each bit of a value grows with the square of its size.
 
 
@@ -183,7 +183,7 @@ def generate_marked_versions(table: str, row: Row, saved_at_s: float) -> Iterato
     row = mark_content(row, DAMAGED_TEXT_PREFIX if has_altered_content(row) else DAMAGED_DETAILS_PREFIX)
     for name, kind, _, default in _get_tables()[table].columns:
         value = row[name]
-        is_plausible = value is None or (type(value) in (int, float) and math.fabs(value) < _TIME_S_MAX)
+        is_plausible = value is None or (type(value) in (int, float) and math.fabs(value) < UNIX_TIME_S_MAX)
         if kind != "BLOB" and name.endswith("_s") and not is_plausible:
             row[name] = saved_at_s if name.endswith("_at_s") else default
     if table == "outbox" and row["status"] not in ("delivered", "received"):

@@ -31,6 +31,7 @@ from ridgemesh.messaging.store.mesh_offsets import (
     shift_mesh_offsets,
     write_mesh_offsets,
 )
+from ridgemesh.messaging.store.message_rows import parse_content
 from ridgemesh.messaging.store.messages import (
     DAMAGED_DETAILS_PREFIX,
     DAMAGED_TEXT_PREFIX,
@@ -41,7 +42,6 @@ from ridgemesh.messaging.store.messages import (
     EncodedMessage,
     MessageStore,
     format_placeholders,
-    parse_content,
 )
 from ridgemesh.messaging.store.pages import PageReader
 from ridgemesh.messaging.store.row_repair import (

@@ -52,10 +52,8 @@ def create_alert_notice(kind: NoticeKind, notice_id: bytes, text: str = "", roun
 
 def create_cancellation(identity: Identity, notice_id: bytes, is_nearby_alerted: bool) -> Notice:
     """Return a signed cancellation, because a coordinator can log unsigned messages under any author."""
-    notice, signature = (
-        Notice(NoticeKind.SOS_CANCEL, notice_id),
-        identity.sign(_CANCELLATION_DOMAIN + notice_id),
-    )
+    notice = Notice(NoticeKind.SOS_CANCEL, notice_id)
+    signature = identity.sign(_CANCELLATION_DOMAIN + notice_id)
     return replace(notice, records=encode_records([_create_record(notice, 0, is_nearby_alerted, signature)]))
 
 

@@ -78,4 +78,4 @@ def _parse_data(data: object) -> Data:
             return decompress_text(compressed)
         case str() | bytes() | int() | None if not isinstance(data, bool):
             return data
-    raise MalformedPacketError(f"data {data!r:.80} is no text, bytes, integer or nil")
+    raise MalformedPacketError(f"data {data!r:.80} is not text, bytes, integer or nil")

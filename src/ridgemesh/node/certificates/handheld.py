@@ -74,9 +74,9 @@ class CertifiedHandheldNode(HandheldNode):
         self._fetch_members(self._list_coordinators, now_s)
 
     def receive_radio_frame(self, frame: bytes, margin_db: float | None, now_s: float) -> None:
-        self.updater.has_stranded_emergency = self.messenger.is_emergency_awaiting_uplink()
+        self.updater.has_blocked_emergency = self.messenger.is_emergency_awaiting_uplink()
         super().receive_radio_frame(frame, margin_db, now_s)
-        may_lack_key = self.updater.has_stranded_emergency and self._key_epoch == self._boot_key_epoch
+        may_lack_key = self.updater.has_blocked_emergency and self._key_epoch == self._boot_key_epoch
         if may_lack_key and is_scheduled_frame(frame) and not self.radio.has_uplink:
             # A cell's beacons are rare, and its relay may have a newer key.
             with suppress(MalformedPacketError):
@@ -181,8 +181,8 @@ class CertifiedHandheldNode(HandheldNode):
         aggregate = parse_aggregate_proof(packet)
         if addresses and not (aggregate and all(s.handheld != self._short_address for s in aggregate.shares)):
             self._held_packets.append((packet, addresses, now_s))
-            is_gateway_useless = packet.source in self._lookups or not self.radio.has_uplink
-            if packet.destination == NEARBY_ADDRESS and packet.source in addresses and is_gateway_useless:
+            needs_direct_fetch = packet.source in self._lookups or not self.radio.has_uplink
+            if packet.destination == NEARBY_ADDRESS and packet.source in addresses and needs_direct_fetch:
                 self._radio_updates.fetch_certificate(packet.source, packet.source, now_s)
             is_for_cell = packet.kind is PacketKind.GROUP and packet.destination != NEARBY_ADDRESS
             window_s = _BROADCAST_LOOKUP_WINDOW_S * self._time_scale

@@ -61,7 +61,7 @@ class CertificateDistributor(RadioDistributor):
         """Also probe a router, which may still send with a key older than a new handheld's only one."""
         super().handle_stale_neighbor(sender, now_s)
         is_new = self._is_handheld and self._updater.version[1] < self._membership.key_epoch
-        if (is_new or self._updater.has_stranded_emergency) and self._is_router(sender):
+        if (is_new or self._updater.has_blocked_emergency) and self._is_router(sender):
             self.probe_neighbor(sender, now_s)
 
     def _start_requests(self, server: int, margin_db: float, now_s: float) -> bool:
@@ -131,12 +131,12 @@ class CertificateDistributor(RadioDistributor):
         updater, server, offset = self._updater, self._server, self._offer_offset
         self._offer_offset, self._is_exchanging = None, False
         is_probe = self._server_margin_db == -math.inf
-        is_cut_off = self._is_handheld and (self._is_request_urgent or self._updater.has_stranded_emergency)
+        is_isolated = self._is_handheld and (self._is_request_urgent or self._updater.has_blocked_emergency)
         is_key_offered = self._server_epoch > self._membership.key_epoch
         request = super()._take_request(now_s)
         has_statement = request.message_type == UpdateType.REQUEST and server != self._certificate_server
         if (
-            updater.has_stranded_emergency
+            updater.has_blocked_emergency
             and has_statement
             and not request.payload[0]
             and not updater.is_key_recipient
@@ -151,7 +151,7 @@ class CertificateDistributor(RadioDistributor):
             owner = self._unknown_member
             payload = CERTIFICATE_REQUEST.pack(owner, updater.count_certificate_bytes(owner))
             return updater.create_message(UpdateType.CERTIFICATE_REQUEST, payload)
-        if is_cut_off and is_key_offered and not self._has_failed_grant and updater.is_key_recipient:
+        if is_isolated and is_key_offered and not self._has_failed_grant and updater.is_key_recipient:
             self._offer_offset = offset  # A retry repeats the chunk, which saves the round trip of a demand.
             return updater.create_key_request(offset or 0)
         return request if offset is None else updater.create_key_request(offset)
@@ -160,10 +160,10 @@ class CertificateDistributor(RadioDistributor):
         """The fix does not fit in a small MTU."""
         updater, fix = self._updater, self.encrypt_own_fix() if self.encrypt_own_fix else b""
         payload = nonce + updater.identity.sign(encode_distress(updater.roster))
-        has_room = len(payload + fix) <= compute_payload_bytes_max(self._parameters)
-        return updater.create_message(UpdateType.DISTRESS, payload + fix if has_room else payload)
+        fits_fix = len(payload + fix) <= compute_payload_bytes_max(self._parameters)
+        return updater.create_message(UpdateType.DISTRESS, payload + fix if fits_fix else payload)
 
     def _compute_window_s(self, now_s: float) -> float:
         return (
-            _EMERGENCY_WINDOW_S if self._updater.has_stranded_emergency else super()._compute_window_s(now_s)
+            _EMERGENCY_WINDOW_S if self._updater.has_blocked_emergency else super()._compute_window_s(now_s)
         )

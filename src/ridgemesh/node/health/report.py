@@ -109,7 +109,7 @@ def parse_report(data: bytes) -> tuple[HealthReport, list[LinkMargin]]:
     try:
         report, links = HealthReport._make(REPORT.unpack_from(data)), _LINK.iter_unpack(data[REPORT.size :])
     except struct.error as error:
-        raise MalformedPacketError(f"health report cannot have {len(data)} bytes") from error
+        raise MalformedPacketError(f"health report has an invalid size of {len(data)} bytes") from error
     return report, [
         LinkMargin(
             field % _FAILED_RECEIVER_FLAG, silent_s, db, field >= _FLAG, bool(field & _FAILED_RECEIVER_FLAG)

@@ -116,7 +116,9 @@ class HealthTable:
             (uptime_s,) = _UPTIME.unpack_from(part)
             entries = list(_SNAPSHOT_ENTRY.iter_unpack(part[_UPTIME.size :]))
         except struct.error as error:
-            raise MalformedPacketError(f"health snapshot part cannot have {len(part)} bytes") from error
+            raise MalformedPacketError(
+                f"health snapshot part has an invalid size of {len(part)} bytes"
+            ) from error
         self._started_at_s = now_s - uptime_s
         for address, silent_s, is_lost, has_failed_receiver, gateway, age_s, report in entries:
             if self._roster.get_role(address) in _SILENCE_TIMEOUTS_S:
@@ -135,7 +137,7 @@ class HealthTable:
         ]
 
     def get_state(self, address: int, now_s: float) -> str | None:
-        """Return None if `address` is no relay or gateway."""
+        """Return None if `address` is not a relay or gateway."""
         role = self._roster.get_role(address)
         if role not in _SILENCE_TIMEOUTS_S:
             return None

@@ -67,7 +67,7 @@ def sign_message(message: RemoteCommand | RemoteReply, sender: Identity, recipie
 def parse_endpoints(data: bytes) -> tuple[int, int]:
     """Return the unverified short addresses of the coordinator and the target of a command or reply."""
     if len(data) < _COMMAND.size + SIGNATURE_BYTES or not data.startswith(MARKER):
-        raise MalformedPacketError(f"{len(data)} bytes are no remote command or reply")
+        raise MalformedPacketError(f"{len(data)} bytes are not a remote command or reply")
     return _COMMAND.unpack_from(data)[1:3]
 
 

@@ -31,7 +31,9 @@ class CertificateAssembler:
         prefix = self._read_prefix(owner)[:offset]
         data = prefix + chunk[_CHUNK_HEADER.size :]
         if not len(prefix) == offset < len(data) <= size_bytes <= CERTIFICATE_BYTES_MAX:
-            raise MalformedPacketError(f"chunk with {offset=} and {size_bytes=} continues no certificate")
+            raise MalformedPacketError(
+                f"chunk with {offset=} and {size_bytes=} does not continue a certificate"
+            )
         self._write_prefix(owner, data if len(data) < size_bytes else b"")
         if len(data) < size_bytes:
             return b""

@@ -87,7 +87,7 @@ class MembershipUpdater:
         self.roster = membership.roster
         self.roster.get_utc_s = context.endpoint.get_utc_s if context.endpoint else context.get_utc_s
         self.refusal: RefusalCause | None = None  # A gateway's last verdict on this handheld.
-        self.has_stranded_emergency = False  # This handheld has an emergency to send, and no gateway.
+        self.has_blocked_emergency = False  # This handheld has an emergency to send, and no gateway.
         self.identity = context.identity
         self._observer = observer
         self._log_alerts = context.log_alerts
@@ -157,7 +157,7 @@ class MembershipUpdater:
         number, key_epoch = self.roster.number, self.membership.key_epoch
         if self.membership.is_revoked or message.version[0] < number:
             return False
-        if message.version[0] == number and not (self.is_key_recipient or self.has_stranded_emergency):
+        if message.version[0] == number and not (self.is_key_recipient or self.has_blocked_emergency):
             return False  # An expired guest fetches the statement, but requests no key.
         if message.version > self.version and message.version >= (number, key_epoch):
             return True
@@ -522,10 +522,8 @@ class MembershipUpdater:
         membership.base_epoch, membership.key_ages = base_epoch, ages
         if not membership.is_key_age_known:
             self._boot_epoch = 0  # The provisioned key may have been published only just now.
-        membership.is_key_age_known, membership.is_key_withheld = (
-            is_age_known,
-            grant.epoch > self.roster.key_epoch,
-        )
+        membership.is_key_withheld = grant.epoch > self.roster.key_epoch
+        membership.is_key_age_known = is_age_known
         self._writer.save_key(now_s)
         membership.previewed_key = b""
         self._schedule, self._send_epoch_min = schedule, 0

@@ -115,11 +115,9 @@ class ContactLog:
             if packet.destination_type is not DestinationType.LINK or packet.context == Context.LINK_CLOSE:
                 del self._requests[gateway, packet.destination]
         elif packet.destination in self._handhelds and packet.packet_type in _ADDRESSED_TYPES:
-            handheld, content, is_anonymous = (
-                self._handhelds[packet.destination],
-                _extract_content(packet),
-                True,
-            )
+            handheld = self._handhelds[packet.destination]
+            content = _extract_content(packet)
+            is_anonymous = True
             contacted_at_s = self._contact_times_s.get((handheld, _ANY_OUTSIDER), -math.inf)
         else:
             return None

@@ -90,7 +90,7 @@ class ShardConnection:
         self._unsent_messages.append(self._packer.pack([message_type.value, *arguments]))
 
     async def receive_messages(self) -> AsyncIterator[list[Any]]:
-        """Yield messages until the connection ends, is silent for too many heartbeats, or is no msgpack."""
+        """Yield messages until the connection ends, misses too many heartbeats, or has invalid msgpack."""
         unpacker = msgpack.Unpacker()
         try:
             while data := await self._reader.read(_READ_SIZE_BYTES):

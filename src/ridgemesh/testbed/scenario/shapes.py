@@ -51,10 +51,8 @@ class TeamMovement:
             for index, team in enumerate(teams):
                 at_s = round(interval_start_s + MOVE_INTERVAL_S * index / len(teams), 2)
                 for _ in range(_HEADING_ATTEMPT_COUNT):
-                    east_km, north_km = (
-                        step_km * math.sin(headings[index]),
-                        step_km * math.cos(headings[index]),
-                    )
+                    east_km = step_km * math.sin(headings[index])
+                    north_km = step_km * math.cos(headings[index])
                     if self._move_team(team, east_km, north_km, at_s):
                         events += self._create_events(team, at_s)
                         break

@@ -234,10 +234,8 @@ class Connection:
         network, scenario = self._network, self._network.scenario
         if not self._is_limited:
             return _Direction(network.delay_line, is_blocked)
-        latency_s, bitrate_bps = (
-            scenario.get_uplink_latency_s(self.name),
-            scenario.uplinks[self.name].bitrate_bps,
-        )
+        latency_s = scenario.get_uplink_latency_s(self.name)
+        bitrate_bps = scenario.uplinks[self.name].bitrate_bps
         return _Direction(_LimitedLine(network.scheduler, latency_s, bitrate_bps), is_blocked)
 
     def _count_dropped_packets(self, data: bytes) -> None:
