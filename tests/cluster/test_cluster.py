@@ -40,6 +40,7 @@ async def wait_for_deliveries(cluster, expected_count):
             await asyncio.sleep(0.1)
 
 
+@pytest.mark.slow
 def test_command_reports_skipped_failed_and_pending_messages(tmp_path):
     events = [
         create_fault("crash", 0, "desk", 99),

@@ -86,6 +86,7 @@ def test_sos_survives_a_restart_with_the_clock_a_day_ahead_and_a_short_expiry_st
     wait_until(lambda: sender.client.get_sos(notice_id)["deliveries"][0]["proven_by"] == "Base")
 
 
+@pytest.mark.slow
 def test_recipient_with_a_slow_clock_shows_the_newest_fix_of_a_backlog(nodes):
     sender, recipient = nodes
     recipient.start_node(-3600)
@@ -114,6 +115,7 @@ def test_text_for_a_stopped_recipient_is_listed_before_the_one_that_overtook_it(
         assert re.findall("LATE|Send|Cancel", recipient.run_command(*arguments)) == ["LATE", "Send", "Cancel"]
 
 
+@pytest.mark.slow
 def test_point_of_interest_and_strangers_position_move_no_marker(nodes):
     sender, recipient = nodes
     add_inbox_messages(recipient.directory, [("stranger", time.time(), Location(1, 2))])
@@ -148,6 +150,7 @@ def test_node_with_a_zeroed_page_keeps_its_inbox_and_sends_an_sos(nodes):
     assert "Radio check" in sender.run_command("inbox") and path.with_suffix(".sqlite.damaged-1").exists()
 
 
+@pytest.mark.slow
 def test_nearly_full_disk_refuses_a_stranger_and_still_shows_an_sos(nodes, tmp_path, hub_port, start_node):
     sender, recipient = nodes
     sender.start_node()

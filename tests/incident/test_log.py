@@ -432,6 +432,7 @@ def test_log_is_not_current_if_its_only_source_stops_during_the_transfer():
     assert get_state(absent) == "alone" and get_log(absent).read_head().row_id < 1000
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("seed", [1, *(pytest.param(seed, marks=pytest.mark.slow) for seed in range(2, 41))])
 def test_logs_converge_after_crashes_pauses_partitions_and_disk_losses(seed, monkeypatch):
     """The first coordinator keeps its disk. Disks are lost only if it has a copy of each proven message."""

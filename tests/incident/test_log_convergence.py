@@ -135,9 +135,7 @@ def read_views(endpoint):
     }
 
 
-@pytest.mark.parametrize(
-    "seed", [1, 2, 3, *(pytest.param(seed, marks=pytest.mark.slow) for seed in range(4, 21))]
-)
+@pytest.mark.parametrize("seed", [1, *(pytest.param(seed, marks=pytest.mark.slow) for seed in range(2, 21))])
 def test_equal_logs_give_equal_views(seed):
     network, random = create_network(seed), Random(seed)
     coordinators = network.endpoints[:COORDINATOR_COUNT]

@@ -2,9 +2,7 @@
 
 import pytest
 from support.alerts import add_cancelled_alerts, create_day_shift, list_states
-from support.command import (
-    raise_alert,
-)
+from support.command import raise_alert
 from support.membership import revoke_node
 from support.simulation import call_node, create_chain
 
@@ -85,6 +83,7 @@ def end_alert_while_a_gateway_is_off(simulation):
     simulation.advance_time(300)
 
 
+@pytest.mark.slow
 def test_end_has_a_copy_after_many_earlier_alerts():
     simulation = create_day_shift(gateway_count=2)
     day = simulation.coordinators[0]

@@ -156,6 +156,7 @@ def test_timeline_does_not_name_a_disbanded_team_for_a_departure_from_a_roster_t
     assert list_timeline_texts(rig, "left") == ["Left the team Hasty (member-2, member-3)", "Left the team"]
 
 
+@pytest.mark.slow
 def test_timeline_names_the_team_of_a_release_that_is_repeated_after_a_failure():
     rig = TeamRig()
     rig.alpha.is_online = False

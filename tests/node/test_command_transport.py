@@ -267,6 +267,7 @@ def test_nothing_states_a_commit_before_its_sync(has_failed):
     )
 
 
+@pytest.mark.slow
 def test_lone_coordinator_warns_before_a_store_is_full_until_a_second_has_read_it():
     with patch("ridgemesh.testbed.sim.host.DEFAULT_STORE_BYTES", 6 * PAGE_BYTES):
         simulation = create_command_district()

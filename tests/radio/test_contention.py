@@ -68,7 +68,7 @@ def test_limited_radios_deliver_every_message(options):
     [
         ({"mtu_bytes": 96}, 400),
         pytest.param({"mtu_bytes": 255}, 500, marks=pytest.mark.slow),
-        ({"bitrate_bps": 300, "preamble_s": 0.5}, 150),
+        pytest.param({"bitrate_bps": 300, "preamble_s": 0.5}, 150, marks=pytest.mark.slow),
         pytest.param({"bitrate_bps": 5000, "preamble_s": 0.04}, 2000, marks=pytest.mark.slow),
         pytest.param({"latency_s": 0.6, "jitter_s": 0.3}, 400, marks=pytest.mark.slow),
         pytest.param({"latency_s": 0, "jitter_s": 0}, 500, marks=pytest.mark.slow),
@@ -100,7 +100,8 @@ def test_messages_are_on_time_on_an_imperfect_channel(options):
     assert compute_on_time_share(records) >= 0.95
 
 
-@pytest.mark.parametrize("name", [pytest.param("handheld0", marks=pytest.mark.slow), "handheld12", "relay0"])
+@pytest.mark.slow
+@pytest.mark.parametrize("name", ["handheld0", "handheld12", "relay0"])
 def test_node_without_ready_works_among_others(name):
     simulation = create_district(startup_s=0)
     node = simulation.nodes[name]

@@ -50,7 +50,7 @@ FAULTS = {
     "team_move": [create_move(f"handheld{index}", "relay1") for index in range(4)],
     "targeted_flood": [create_flood(kind, "handheld12") for kind in get_args(FloodKind)],
 }
-QUICK_FAULTS = "gateway_empty_disk", "relay_pause"
+QUICK_FAULT = "gateway_empty_disk"
 
 
 def assert_recovery(simulation):
@@ -62,7 +62,7 @@ def assert_recovery(simulation):
 
 
 @pytest.mark.parametrize(
-    "name", [pytest.param(name, marks=[pytest.mark.slow] * (name not in QUICK_FAULTS)) for name in FAULTS]
+    "name", [pytest.param(name, marks=[pytest.mark.slow] * (name != QUICK_FAULT)) for name in FAULTS]
 )
 def test_busy_district_recovers_from_fault(name):
     simulation = create_busy_district()

@@ -42,7 +42,8 @@ def test_district_with_many_gateways(gateway_count):
     assert compute_on_time_share(records) >= 0.95
 
 
-@pytest.mark.parametrize("router", [pytest.param("gateway0", marks=pytest.mark.slow), "relay0"])
+@pytest.mark.slow
+@pytest.mark.parametrize("router", ["gateway0", "relay0"])
 def test_every_handheld_of_a_large_cell_sends_at_once(router):
     handheld_count, routers = 48, ["gateway0", "relay0"]
     simulation = create_district(

@@ -34,6 +34,7 @@ def list_events(document, event_type):
     return [event for event in document["events"] if event["type"] == event_type]
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize("name", CASES)
 def test_every_case_has_valid_scenarios_with_fading_and_the_full_backbone_load(name):
     options = replace(OPTIONS, **{**CASES[name].settings, "handhelds": OPTIONS.handhelds})

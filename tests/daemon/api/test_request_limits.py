@@ -107,6 +107,7 @@ def test_full_standard_output_is_not_reported_as_a_failure(directories, argument
     assert (result.returncode, len(result.stderr.splitlines())) == (expected, 1)
 
 
+@pytest.mark.slow
 def test_wait_for_a_paused_node_ends_at_its_timeout(tmp_path, reserved_port, start_node):
     process, client = start_node(provision_member(tmp_path / "node", "Base", reserved_port))
     message = client.send_message({"to": "Team 1", "text": "Return"})

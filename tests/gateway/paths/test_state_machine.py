@@ -181,7 +181,7 @@ def move_handheld(rig, handheld, gateway, reply_times_s):
 
 
 @pytest.mark.parametrize(
-    "seed", [*range(10), *(pytest.param(seed, marks=pytest.mark.slow) for seed in range(10, 300))]
+    "seed", [*range(4), *(pytest.param(seed, marks=pytest.mark.slow) for seed in range(4, 300))]
 )
 def test_random_moves_and_crashes_converge(seed, monkeypatch):
     reply_times_s = record_replies(monkeypatch)

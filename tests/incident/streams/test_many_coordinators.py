@@ -26,6 +26,7 @@ def count_datagrams():
         yield counts
 
 
+@pytest.mark.slow
 @pytest.mark.parametrize(("stopped_successor_count", "timeout_s"), [(0, 45), (3, 45), (4, 335)])
 def test_few_peers_get_every_claim_and_any_takes_over(stopped_successor_count, timeout_s):
     simulation = create_command_district(10)

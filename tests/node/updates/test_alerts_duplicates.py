@@ -26,10 +26,10 @@ def start_clone(simulation, original, computer):
     ("original_name", "computer_name", "utc_error_s"),
     [
         ("handheld0", "handheld2", 0),
-        ("handheld0", "handheld2", -86_400),
-        ("handheld0", "handheld1", 0),
-        ("coordinator1", "coordinator2", 0),
-        ("gateway0", "gateway2", 0),
+        pytest.param("handheld0", "handheld2", -86_400, marks=pytest.mark.slow),
+        pytest.param("handheld0", "handheld1", 0, marks=pytest.mark.slow),
+        pytest.param("coordinator1", "coordinator2", 0, marks=pytest.mark.slow),
+        pytest.param("gateway0", "gateway2", 0, marks=pytest.mark.slow),
     ],
 )
 def test_idle_clone_out_of_radio_range_is_reported_until_it_is_revoked(

@@ -42,10 +42,9 @@ def publish_merge(simulation, publisher, own, other):
     return issuer.roster
 
 
-@pytest.mark.parametrize("second_name", ["coordinator1", pytest.param("relay1", marks=pytest.mark.slow)])
-@pytest.mark.parametrize(
-    "addition_count", [pytest.param(1, marks=pytest.mark.slow), 2, pytest.param(3, marks=pytest.mark.slow)]
-)
+@pytest.mark.slow
+@pytest.mark.parametrize("second_name", ["coordinator1", "relay1"])
+@pytest.mark.parametrize("addition_count", [1, 2, 3])
 @pytest.mark.parametrize("is_revocation_abandoned", [False, True])
 def test_fork_is_reported_and_a_merge_excludes_the_revoked_device(
     second_name, addition_count, is_revocation_abandoned
