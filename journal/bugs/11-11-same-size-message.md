@@ -15,7 +15,7 @@ Without the filter, the four retries of one stock message would use the whole bu
 No gateway passes both. A separate allowance for suspected retries was considered: the first sender's own retry would use it up, since a window is open only while that sender is unproven. Holding the packets until the proof sends every retry after all.
 Dropping is kept because a stock sender's last attempt falls outside the window, while a burst that retries have used up refills only after that sender has given up.
 
-**Test.** `test_third_stranger_s_message_of_the_same_size_is_admitted` in `tests/gateway/forwarding/test_outsider_limits.py`, simulated.
-`test_second_stranger_s_long_message_of_the_same_size_is_admitted` is an expected failure.
+**Test.** `test_third_strangers_message_of_the_same_size_is_admitted` in `tests/gateway/forwarding/test_outsider_limits.py`, simulated.
+`test_second_strangers_long_message_of_the_same_size_is_admitted` is an expected failure.
 
 **Cost.** Two or three retries of a short message can cross the radio, and leave less of the burst for a long message that follows.

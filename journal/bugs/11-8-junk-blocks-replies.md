@@ -14,7 +14,7 @@ becomes a flood for the gateway. Every kind of junk now opens a reply link.
 A client that sends only single packets cannot use that link, and no rule at the gateway can prefer its packets. Junk that pauses for a
 minute still gets 16 s of airtime each time, and a stranger that sends valid messages over a link still gets spare airtime.
 
-**Test.** `tests/gateway/forwarding/test_outsider_limits.py::test_contact_s_opportunistic_reply_is_admitted_during_a_flood` is an expected failure.
+**Test.** `tests/gateway/forwarding/test_outsider_limits.py::test_contacts_opportunistic_reply_is_admitted_during_a_flood` is an expected failure.
 `test_flood_that_the_handheld_can_decrypt_opens_a_reply_link` in `tests/messaging/lxmf/test_link_lifetimes.py` bounds the airtime.
 
 **Cost.** A stranger's sixth message in five minutes is shown, but proven only at a later retry.

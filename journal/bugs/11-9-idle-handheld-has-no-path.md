@@ -17,7 +17,7 @@ Writing these announces into each gateway's flash was rejected, because those of
 **Still open.** A handheld that has joined with a card, or was provisioned by an earlier release or apart from its gateway, has no presigned announce there. If it has never announced itself and starts with a large district, it still waits for the round on a stock hub.
 Only the handheld has its key, and only the hub sees the demand.
 
-**Test.** `tests/gateway/paths/test_presigned_announces.py`, and `test_outsider_s_path_request_fetches_the_announce_of_an_idle_handheld` in `test_outsider_paths.py`, simulated. The case of the latter with neither a forwarded request nor a presigned announce is an expected failure.
+**Test.** `tests/gateway/paths/test_presigned_announces.py`, and `test_outsiders_path_request_fetches_the_announce_of_an_idle_handheld` in `test_outsider_paths.py`, simulated. The case of the latter with neither a forwarded request nor a presigned announce is an expected failure.
 On real processes with rns 0.9.3 as the hub, six handhelds were patched to defer their announces, as they do in a large tree. With 0.4.0 a stock client had no path after 300 s. With this version it had one after 54 s, and its opportunistic and direct messages were delivered.
 
 **Cost.** Every node with a tunnel gets the built-in hub's requests for unknown paths, at most five a second for each requester. A gateway's directory has 64 bytes more for each member.

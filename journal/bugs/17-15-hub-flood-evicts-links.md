@@ -8,7 +8,7 @@
 
 **Fix.** A full table evicts the older half of the entries of the connections that have the most.
 
-**Test.** `tests/gateway/paths/test_outsider_paths.py`: `test_one_client_s_flood_evicts_no_other_link_or_reverse_entry`, simulated. Each fails at
+**Test.** `tests/gateway/paths/test_outsider_paths.py`: `test_one_clients_flood_evicts_no_other_link_or_reverse_entry`, simulated. Each fails at
 f8f1a7b.
 
 **Cost.** A scan of the full table for each eighth of its capacity.

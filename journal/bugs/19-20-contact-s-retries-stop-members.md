@@ -24,7 +24,7 @@ The script also showed [19.23](19-23-repeated-lookups-dropped.md). On real proce
 
 **A regression at a duty cycle of 1%.** A gateway then sends about one frame in 150 s. The room for members and the new order of packets left four admitted replies waiting over 600 s in
 `test_gateways_admit_only_the_replies_that_a_duty_cycle_of_one_percent_can_transmit`. Below 10%, neither applies now. That alone did not pass, because path responses cannot be refused and took most frames.
-Below 10%, a gateway therefore ignores a routine path request while its replies need over 80 s, and the handheld asks again (`test_low_duty_cycle_s_backlog_defers_a_lookup`).
+Below 10%, a gateway therefore ignores a routine path request while its replies need over 80 s, and the handheld asks again (`test_low_duty_cycles_backlog_defers_a_lookup`).
 Seeds 6001 to 6003 then pass. With 0.4.0, a reply waits over 600 s on seed 6004. No seed shows that now, but only four were run, and nothing bounds that wait.
 
 The checker's false report on seed 6004 is [20.22](20-22-announce-taken-for-a-handover.md), and the wait is [20.23](20-23-wait-at-a-low-duty-cycle.md).

@@ -13,7 +13,7 @@ Evicting the entry would leave that client writing into a dead link. Closing eve
 Evicting a link whose handheld has ignored the request was considered again, on paper. A running handheld ignores it too while the link is new or in use, and so does one that is briefly out of range.
 The gateway would then drop replies on a live link, which P5 covers, to admit another. Telling those apart needs an answer to every request, which is a new exchange on the radio.
 
-**Test.** `test_finished_links_make_room_for_the_next_direct_reply` in `tests/messaging/lxmf/test_link_lifetimes.py`, simulated. It fails without the fix. With the finder's script on real processes, the 25th reply took 14 s. `test_links_of_handhelds_that_are_off_make_room_too` is an expected failure.
+**Test.** `test_finished_links_free_capacity_for_the_next_direct_reply` in `tests/messaging/lxmf/test_link_lifetimes.py`, simulated. It fails without the fix. With the finder's script on real processes, the 25th reply took 14 s. `test_links_of_handhelds_that_are_off_free_capacity_too` is an expected failure.
 
 **Cost.** At a crowded gateway, two packets of 8 bytes for each accepted link, and a new handshake for the next reply on a closed one. Handhelds of earlier releases ignore the request.
 

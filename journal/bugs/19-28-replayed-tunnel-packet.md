@@ -15,6 +15,6 @@ Two further designs were rejected:
 - A challenge would close the gap on the built-in hub. It delays every restoration by a round trip, behind the probe and the announces that the node sends with it, and nodes of earlier releases cannot answer it.
 - Closing the displaced connection would make its owner restore the tunnel within seconds. Two copies of one device would then disconnect each other without end.
 
-**Test.** `test_recorded_tunnel_packet_takes_no_handheld_s_path` and `test_replayed_tunnel_synthesis_moves_no_path_at_any_hub`. `test_tunnel_packet_from_before_the_hub_s_restart_takes_no_path` is a strict expected failure. On real processes, a reply arrived after both recorded tunnel packets had been replayed, and was lost with 0.5.0.
+**Test.** `test_recorded_tunnel_packet_takes_no_handhelds_path` and `test_replayed_tunnel_synthesis_moves_no_path_at_any_hub`. `test_tunnel_packet_from_before_the_hubs_restart_takes_no_path` is a strict expected failure. On real processes, a reply arrived after both recorded tunnel packets had been replayed, and was lost with 0.5.0.
 
 **Cost.** About 50 MB at the hub if the filter is ever full, and one message to each peer for each tunnel packet. A hub of 0.5.0 counts that message as malformed, and stays connected.

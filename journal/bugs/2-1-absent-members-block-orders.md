@@ -30,7 +30,7 @@ A handheld cannot ask the gateways, so its long group message, or one that was p
 That costs one broadcast and 15 bytes from each listed handheld that is on. Asking a coordinator would be cheaper, but needs one on duty, and lists radios for hours after they are switched off.
 On real processes, with 5 of 131 recipients on, all five had the text after 203 s; with 0.3.0, one had it after 300 s.
 
-The test is `test_handheld_s_unicast_group_message_soon_reaches_a_member_that_it_never_heard`. It moved to the simulator, with the same limit, because its former rig has no gateway and drops broadcasts.
+The test is `test_handhelds_unicast_group_message_soon_reaches_a_member_that_it_never_heard`. It moved to the simulator, with the same limit, because its former rig has no gateway and drops broadcasts.
 
 **Coordinators.** The tester of messages, a model, found that a coordinator that was never heard still waited, because it heard no broadcast. Ranking coordinators above such handhelds was built and undone:
 the last handheld of the test above then had its text after 300 to 320 s, beyond the limit. A gateway now passes a handheld's broadcast to the coordinators too, which answer a query at once.

@@ -8,4 +8,4 @@
   The first version also applied to a stated text that equalled the stale log's. The tester of this fix, a model, showed that this later order then lost, so a stated text now always gets a new version.
   That tester also found one timeline row for each notice. The timeline now groups the notices of one change, also across the end of a second, as the next tester showed to be needed.
 - **Cost.** No more airtime.
-- **Test.** `test_change_of_other_members_does_not_undo_a_peer_s_order` in `tests/incident/test_team_changes.py`.
+- **Test.** `test_change_of_other_members_does_not_undo_a_peers_order` in `tests/incident/test_team_changes.py`.

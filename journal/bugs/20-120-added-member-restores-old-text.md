@@ -5,4 +5,4 @@
 - **Cause.** The added member needs a new version, and the team's text was that of the newest version.
 - **Fix.** A notice does not count for the team's text if it lists a teammate whose own notice is older and has another text. Its author would have replaced that text, had it known of it. The added member then reads `outdated`.
 - **Cost.** None. The added member has the old text until a coordinator repeats `team set NAME`.
-- **Test.** `test_added_member_s_old_text_does_not_become_the_team_s_assignment` in `tests/incident/test_team_changes.py`.
+- **Test.** `test_added_members_old_text_does_not_become_the_teams_assignment` in `tests/incident/test_team_changes.py`.

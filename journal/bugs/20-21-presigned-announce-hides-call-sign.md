@@ -11,4 +11,4 @@ Two other ways were rejected on paper. Leaving such a path unconfirmed would bri
 
 **Cost.** One request, one announce and one slot at the hub for each such handheld, only on an idle radio and at most every 30 s. A low duty cycle stretches that interval. A handheld that is off is asked every 15 minutes until its entry expires.
 
-**Test.** `test_gateway_that_lost_a_handheld_s_own_announce_asks_for_it` and the two tests after it in `tests/gateway/paths/test_presigned_announces.py`, simulated. On real processes, with an idle handheld, the call sign was back within 19 minutes of the restart, and still missing with 0.5.0.
+**Test.** `test_gateway_that_lost_a_handhelds_own_announce_asks_for_it` and the two tests after it in `tests/gateway/paths/test_presigned_announces.py`, simulated. On real processes, with an idle handheld, the call sign was back within 19 minutes of the restart, and still missing with 0.5.0.

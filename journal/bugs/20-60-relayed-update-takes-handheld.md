@@ -11,4 +11,4 @@
   That guess now ends below a gateway, and only a new root refuses a claim. `test_relay_that_leaves_a_returned_gateway_takes_its_handheld_along` failed on 24 of 24 seeds before, and on none afterward.
 - **Open.** If the handheld is behind a further relay whose report has not arrived, the other root does not know that the gateway is on the route. The 5 runs above are such cases, and another seed lost the reply.
   The relay's next listing or the handheld's next packet repairs it. A claim could name the last relay instead, but it would then look like that of a relay that has really changed trees.
-  `test_update_that_precedes_its_relay_s_report_moves_no_handheld` is a strict expected failure.
+  `test_update_that_precedes_its_relays_report_moves_no_handheld` is a strict expected failure.

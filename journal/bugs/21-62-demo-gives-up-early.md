@@ -11,4 +11,4 @@ A second loss, or a stall of the machine, then ended a working district with an 
 
 **Cost.** A demo that cannot deliver its last message says so about 25 s later.
 
-**Test.** `test_demo_gives_up_on_a_proof_after_the_time_that_it_states` in `tests/cluster/test_demo.py` fails without the fix.
+**Test.** `test_demo_stops_waiting_for_a_proof_after_the_time_that_it_states` in `tests/cluster/test_demo.py` fails without the fix.

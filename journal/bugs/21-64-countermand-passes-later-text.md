@@ -11,4 +11,4 @@ If the hold outlasts the time between the two orders, nothing moves, and the cou
 **Attempt.** We left a key unchanged if the recipient had proven a later one of its author. In simulation, the text was then last, but the countermand came before the order that it cancels, which is no better. We undid that.
 No key is free between the order and the text, and a proven message is not sent again, so a fix needs a change of the protocol.
 
-**Test.** `test_broadcast_countermand_stays_before_its_author_s_next_text` in `tests/messaging/delivery/test_order_recovery.py`, simulated, is a strict expected failure. It passes if the text follows the countermand's proof.
+**Test.** `test_broadcast_countermand_stays_before_its_authors_next_text` in `tests/messaging/delivery/test_order_recovery.py`, simulated, is a strict expected failure. It passes if the text follows the countermand's proof.

@@ -8,6 +8,6 @@
 
 **Fix.** Acknowledgements and closures are duplicates only if they have the same author, or the same order key, as a resend has.
 
-**Test.** `tests/messaging/delivery/test_notice_copies.py::test_each_coordinator_s_acknowledgement_is_saved_once`, which fails at f8f1a7b.
+**Test.** `tests/messaging/delivery/test_notice_copies.py::test_each_coordinators_acknowledgement_is_saved_once`, which fails at f8f1a7b.
 
 **Cost.** None.

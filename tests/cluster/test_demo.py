@@ -68,7 +68,7 @@ def test_kept_demo_accepts_commands_until_interrupted():
 
 
 @pytest.mark.parametrize("submitted_at_s", [0, 40])
-def test_demo_gives_up_on_a_proof_after_the_time_that_it_states(monkeypatch, submitted_at_s):
+def test_demo_stops_waiting_for_a_proof_after_the_time_that_it_states(monkeypatch, submitted_at_s):
     scheduler = SimpleNamespace(now_s=submitted_at_s)
 
     async def call_api(name, request):

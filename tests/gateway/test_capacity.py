@@ -64,7 +64,7 @@ def test_whitelist_takes_its_rows_back_without_corrupting_the_handheld_cache():
             )
 
 
-def test_handhelds_stay_reachable_while_full_whitelists_leave_no_room_for_the_cache():
+def test_handhelds_stay_reachable_while_full_whitelists_leave_no_capacity_for_the_cache():
     rig = Rig(gateway_count=2, handheld_count=30, budget_bytes=24_000)
     for gateway in rig.gateways:
         for index in range(260):

@@ -9,7 +9,7 @@ from ridgemesh.core import payloads
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a handheld closes a link")
-def test_links_of_handhelds_that_are_off_make_room_too():
+def test_links_of_handhelds_that_are_off_free_capacity_too():
     rig, gateway, _ = create_attached_rig(gateway_count=1, handheld_count=25)
     for handheld in rig.handhelds:
         link_id = rig.random.randbytes(16)
@@ -29,10 +29,10 @@ def assert_replay_takes_no_path(is_hub_restarted):
     rig.assert_reachable_by_outsider(handheld)
 
 
-def test_recorded_tunnel_packet_takes_no_handheld_s_path():
+def test_recorded_tunnel_packet_takes_no_handhelds_path():
     assert_replay_takes_no_path(is_hub_restarted=False)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a hub stores nothing on disk")
-def test_tunnel_packet_from_before_the_hub_s_restart_takes_no_path():
+def test_tunnel_packet_from_before_the_hubs_restart_takes_no_path():
     assert_replay_takes_no_path(is_hub_restarted=True)

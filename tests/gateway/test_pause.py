@@ -32,12 +32,12 @@ def count_transmissions(gateway, body):
 
 
 @pytest.mark.parametrize("pause_s", [20, 50, 100, 200])
-def test_outsider_s_reply_from_a_peer_is_transmitted_once(pause_s):
+def test_outsiders_reply_from_a_peer_is_transmitted_once(pause_s):
     server, body, _ = hand_reply_to_paused_gateway(pause_s)
     assert count_transmissions(server, body) == 1
 
 
-def test_member_s_message_keeps_its_age_limit():
+def test_members_message_keeps_its_age_limit():
     server, _, _ = hand_reply_to_paused_gateway(200)
     assert server.list_messages() == []
 

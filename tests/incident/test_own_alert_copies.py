@@ -9,7 +9,7 @@ from ridgemesh.incident.sos import SosService
 from ridgemesh.messaging.model import Location, Marker, MarkerKind
 
 
-def test_truncated_copies_of_a_coordinator_s_own_sos_do_not_enter_its_outbox():
+def test_truncated_copies_of_a_coordinators_own_sos_do_not_enter_its_outbox():
     simulation = create_simulation(coordinator_count=2, backbone={"announces_per_s": 0.1})
     author = simulation.coordinators[0]
     call_node(author, SosService(author.node.messenger).send_alert, None, text=Random(0).randbytes(400).hex())

@@ -195,7 +195,9 @@ def test_message_survives_the_revocation_of_the_successor_too():
 @pytest.mark.slow
 @pytest.mark.parametrize(("state", "first_state"), [("cancelled", "cancelled"), ("closed", "open")])
 @pytest.mark.parametrize("is_store_lost", [False, True])
-def test_ended_sos_arrives_as_ended_unless_a_thief_may_have_closed_it(rig, state, first_state, is_store_lost):
+def test_ended_sos_arrives_as_ended_unless_an_attacker_may_have_closed_it(
+    rig, state, first_state, is_store_lost
+):
     notice_id = raise_alert(rig.simulation, rig.handheld)
     if state == "closed":
         call_node(rig.day, SosService(rig.day.node.messenger).close_alert, notice_id)

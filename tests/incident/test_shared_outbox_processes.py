@@ -27,7 +27,7 @@ def revoke_member(district, name, publisher):
     district.run_command("publish", district.directory / "district.update", node=publisher)
 
 
-def test_next_coordinator_sees_an_sos_that_only_a_dead_one_saved(district):
+def test_next_coordinator_sees_an_sos_that_only_a_failed_one_saved(district):
     district.start_nodes("north", "alpha1", "day")
     path = send_proven_alert(district, "alpha1", text="Broken leg", location={"lat": 46.5, "lon": 7.5})
     district.kill_nodes("day")
@@ -38,7 +38,7 @@ def test_next_coordinator_sees_an_sos_that_only_a_dead_one_saved(district):
     wait_until(lambda: district.list_alert_states("alpha1") == ["acknowledged"])
 
 
-def test_next_coordinator_sees_the_sos_of_a_dead_radio(district):
+def test_next_coordinator_sees_the_sos_of_a_failed_radio(district):
     """No repetition arrives, as under an overload. The gateway's copy is the only one."""
     district.start_nodes("north", "alpha1", "day")
     send_proven_alert(district, "alpha1", text="Buried")

@@ -42,7 +42,7 @@ def test_teammate_that_returns_late_gets_the_sos_and_exports_it(rig, absence_s):
 
 
 @pytest.mark.parametrize("name", ["other", "base"])
-def test_export_has_a_coordinator_s_own_sos(rig, name):
+def test_export_has_a_coordinators_own_sos(rig, name):
     rig.send_alert(rig.other, rig.teammate, sender=rig.base)
     exporter = getattr(rig, name)
     query = TrackQuery(exporter.database, bytes.hex, lambda _: True, own_address=exporter.identity.address)

@@ -64,7 +64,7 @@ def count_teammates(member):
 @pytest.mark.slow
 @pytest.mark.parametrize("expected_text", ["Stop", None], ids=["assignment", "disbandment"])
 @pytest.mark.parametrize("change", ["move", "removal", "addition", "two_additions"])
-def test_change_of_other_members_does_not_undo_a_peer_s_order(change, expected_text):
+def test_change_of_other_members_does_not_undo_a_peers_order(change, expected_text):
     rig = TeamRig()
     if expected_text:
         rig.save_team(rig.day, "Hasty", text=expected_text)
@@ -102,7 +102,7 @@ def test_successive_changes_of_members_reach_everyone():
         assert states == {("Sweep", len(members) - 1, "delivered")}
 
 
-def test_list_of_members_merges_with_a_peer_s_assignments_whatever_the_clocks():
+def test_list_of_members_merges_with_a_peers_assignments_whatever_the_clocks():
     rig = TeamRig(night_clock_error_s=-600)
     rig.save_team(rig.day, "Hasty", text="Stop")
     rig.save_team(rig.day, "Hasty", text="Sweep")
@@ -171,7 +171,7 @@ def test_timeline_search_treats_the_separators_of_a_call_sign_alike():
 
 
 @pytest.mark.parametrize("repair", ["repetition", "addition", "move"])
-def test_added_member_s_old_text_does_not_become_the_team_s_assignment(repair):
+def test_added_members_old_text_does_not_become_the_teams_assignment(repair):
     rig = TeamRig()
     rig.save_team(rig.day, "Hasty", text="Stop")
     rig.save_team(rig.night, "Hasty", [rig.alpha, rig.bravo, rig.charlie])

@@ -34,7 +34,7 @@ def test_resend_by_another_coordinator_stays_older_than_its_countermand(skew_s):
 
 
 @pytest.mark.parametrize("lag_s", [0, 600])
-def test_overtaken_order_stays_older_after_a_reboot_corrects_the_recipient_s_clock(lag_s):
+def test_overtaken_order_stays_older_after_a_reboot_corrects_the_recipients_clock(lag_s):
     network = MemberNetwork(3, overrides={index: {"role": Role.COORDINATOR} for index in (1, 2)})
     handheld, base, post = network.endpoints
     handheld.clock_error_s = -lag_s
@@ -98,7 +98,7 @@ def test_absent_author_delays_the_proof_of_a_countermand_by_no_retry_timeout():
 
 
 @pytest.mark.parametrize("lost_time_s", [0, 600])
-def test_overtaken_order_stays_older_if_its_author_s_clock_stopped_without_power(lost_time_s):
+def test_overtaken_order_stays_older_if_its_authors_clock_stopped_without_power(lost_time_s):
     network = MemberNetwork(3, overrides={index: {"role": Role.COORDINATOR} for index in (1, 2)})
     handheld, base, post = network.endpoints
     for endpoint in network.endpoints:

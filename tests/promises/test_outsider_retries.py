@@ -39,7 +39,7 @@ def create_saturated_district(**options):
 
 @pytest.mark.slow
 @pytest.mark.parametrize("duty_cycle_percent", [100, 10])
-def test_routine_order_passes_the_backlog_of_a_contact_s_retries(duty_cycle_percent):
+def test_routine_order_passes_the_backlog_of_a_contacts_retries(duty_cycle_percent):
     simulation = create_saturated_district(radio={"duty_cycle_percent": duty_cycle_percent})
     member = simulation.handhelds[1]
     simulation.coordinators[0].send_text(member.address, "Go to segment 4")
@@ -51,7 +51,7 @@ BEHIND_RELAYS = pytest.mark.xfail(strict=True, raises=AssertionError, reason="th
 
 @pytest.mark.slow
 @pytest.mark.parametrize("relay_count", [0, pytest.param(2, marks=BEHIND_RELAYS)])
-def test_handhelds_get_their_texts_out_during_a_contact_s_retries(relay_count):
+def test_handhelds_get_their_texts_out_during_a_contacts_retries(relay_count):
     for seed in 1, 2, 3:
         simulation = create_saturated_district(seed=seed, relay_count=relay_count)
         recipients = simulation.outsiders[0], simulation.coordinators[0]
@@ -63,7 +63,7 @@ def test_handhelds_get_their_texts_out_during_a_contact_s_retries(relay_count):
 
 
 @pytest.mark.slow
-def test_outsider_s_proof_overtakes_the_backlog_of_its_retries():
+def test_outsiders_proof_overtakes_the_backlog_of_its_retries():
     simulation = create_saturated_district()
     handheld, outsider = simulation.handhelds[0], simulation.outsiders[0]
     simulation.advance_time(240)

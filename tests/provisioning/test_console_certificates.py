@@ -66,7 +66,7 @@ def test_provisioned_handheld_serves_https_under_the_root_that_it_offers(tmp_pat
         assert not Path("d/nodes/north/console.pem").exists()
         Path("d/nodes/alpha-1/console.pem").write_text("damaged")
         run_line("district certify d 'Alpha 1' -o d/nodes/alpha-1/console.pem")
-        assert "no handheld" in run_line("district certify d North", expected_status=2)
+        assert "not a handheld" in run_line("district certify d North", expected_status=2)
         with run_directory("alpha-1"):
             output = run_line("console --phone --node d/nodes/alpha-1")
             root_url, console_url = (line for line in output.splitlines() if line.startswith("http"))

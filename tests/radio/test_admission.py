@@ -87,7 +87,7 @@ def test_overload_share_follows_the_time_in_which_the_relay_is_full():
 
 
 @pytest.mark.parametrize(("frame_interval_s", "age_range_s"), [(10, (120, 120)), (120, (1000, 2000))])
-def test_overload_is_forgotten_sooner_on_an_idle_channel(frame_interval_s, age_range_s):
+def test_overload_decays_sooner_on_an_idle_channel(frame_interval_s, age_range_s):
     congestion = CongestionControl(create_context(FIRST_HANDHELD), LOADED_ROUTE, 0)
     congestion.record_traffic(0)
     assert congestion.get_overload_age_s(0) == math.inf

@@ -30,7 +30,7 @@ def count_collisions(is_aligned):
     return sum(mesh[name].modem.counters["collision"] for name in PARENTS) - start_count
 
 
-def test_aligned_relays_do_not_transmit_over_each_other_s_handhelds():
+def test_aligned_relays_do_not_transmit_over_each_others_handhelds():
     assert count_collisions(is_aligned=True) == 0 < count_collisions(is_aligned=False)
 
 

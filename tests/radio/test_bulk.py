@@ -53,7 +53,7 @@ def test_bulk_packets_progress_slowly_behind_a_permanent_backlog(mesh, is_upward
     assert sum(packet.is_bulk for packet in recipient.packets) >= 600 / interval_s / 2
 
 
-def test_upward_bulk_packets_take_no_room_from_texts():
+def test_upward_bulk_packets_take_no_capacity_from_texts():
     text_counts = []
     for bulk_count in 0, 20:
         mesh = create_settled_mesh("g0-h2")

@@ -203,7 +203,7 @@ def test_message_follows_a_handheld_that_has_left_its_cell():
     assert mesh.transfer_payload("g0", "h3", timeout_s=150)
 
 
-def test_teammate_s_packet_goes_to_the_root_when_its_recipient_has_left():
+def test_teammates_packet_goes_to_the_root_when_its_recipient_has_left():
     mesh = create_chain_mesh()
     move_handheld(mesh, "h3", "g0")
     mesh["h4"].send_payload(mesh["h3"].short_address, b"for the teammate")

@@ -43,11 +43,11 @@ class _Change:
         self._sequence = self.before.get_next_sequence()
 
     def write_member(self, address: bytes, field: MemberField, data: Data) -> None:
-        self._write(read_record(self._context.store, RecordKind.MEMBER, address), field, data)
+        self._write_field(read_record(self._context.store, RecordKind.MEMBER, address), field, data)
         self.recipients.add(address)
 
     def write_team(self, name: str, field: TeamField, data: Data, members: list[Member]) -> None:
-        self._write(read_team(self._context, name), field, data)
+        self._write_field(read_team(self._context, name), field, data)
         self.recipients.update(member.address for member in members)
 
     def repair_team(self, name: str, members: list[Member], text: str) -> None:
@@ -63,7 +63,7 @@ class _Change:
             if _is_disputed(team, held_teams, field, data):
                 self.write_team(name, field, data, members)
 
-    def _write(self, record: VersionedRecord, field: int, data: Data) -> None:
+    def _write_field(self, record: VersionedRecord, field: int, data: Data) -> None:
         context = self._context
         merge_record(context.store, record.write(field, data, context.get_writer(), self._sequence))
 

@@ -21,7 +21,7 @@ def directory(tmp_path, hub_port, start_node):
     return directory
 
 
-def test_team_keeps_the_roster_s_spelling_while_its_members_are_elsewhere(directory):
+def test_team_keeps_the_rosters_spelling_while_its_members_are_elsewhere(directory):
     client = NodeClient(directory)
     client.save_team({"name": "Hasty", "members": ["Anna"]})
     assert client.save_team({"name": "alpha", "members": ["Bert"]})["name"] == "Alpha"

@@ -54,7 +54,7 @@ class Board:
         )
         monkeypatch.setitem(sys.modules, "gpiod", gpiod)
         monkeypatch.setitem(sys.modules, "spidev", spidev)
-        monkeypatch.setattr(bus, "time", SimpleNamespace(sleep=self.chip.wait))
+        monkeypatch.setattr(bus, "time", SimpleNamespace(sleep=self.chip.advance_time))
 
     def start_driver(self, access=(255, 0.1, False)):
         self.resources = ExitStack()
@@ -71,7 +71,7 @@ class Board:
     def read_pin(self, pin):
         assert pin == BUSY_PIN
         is_busy = self.chip.busy_s > 0
-        self.chip.wait(0.000005)
+        self.chip.advance_time(0.000005)
         return is_busy
 
     def write_pin(self, pin, is_high):
@@ -94,7 +94,7 @@ class Board:
                 self._timer_s = timer_s
                 self.scheduler.call_at(timer_s, self.run_driver)
 
-    def submit(self, time_s, *requests):
+    def submit_requests(self, time_s, *requests):
         """Give the driver frames, and frequencies as integers."""
         self.scheduler.run_until(time_s)
         for request in requests:
@@ -127,7 +127,7 @@ def test_frames_and_margins_arrive_intact_when_the_buffer_wraps(board):
 
 def test_queue_holds_eight_frames_and_reception_resumes_after_them(board):
     frames = [bytes([index]) for index in range(9)]
-    board.submit(1, b"", bytes(256), *frames)
+    board.submit_requests(1, b"", bytes(256), *frames)
     board.transmit_from("b", 5, LONG_FRAME)
     assert board.finish_run() == [None] * 8 + [(LONG_FRAME, 12.25)]
     assert board.channel.hosts["b"].frames == frames[:8]
@@ -135,7 +135,7 @@ def test_queue_holds_eight_frames_and_reception_resumes_after_them(board):
 
 def test_retune_follows_queued_frames_and_restarts_reception(board):
     board.channel.modems["c"].tune_frequency(1)
-    board.submit(1, b"on 0", 1, b"on 1", 2)
+    board.submit_requests(1, b"on 0", 1, b"on 1", 2)
     board.transmit_from("b", 5, b"on 0")
     board.transmit_from("c", 6, b"on 2", 2)
     assert board.finish_run() == [None, None, (b"on 2", 28)]
@@ -145,7 +145,7 @@ def test_retune_follows_queued_frames_and_restarts_reception(board):
 def test_chip_needs_much_less_than_the_stated_retune_time_and_latency(board):
     durations_s = []
     board.transmit_from("b", 2, LONG_FRAME, 1)
-    for run_step in lambda: board.submit(1, 1), lambda: board.scheduler.run_until(4.5):
+    for run_step in lambda: board.submit_requests(1, 1), lambda: board.scheduler.run_until(4.5):
         start_s = board.chip.elapsed_s
         run_step()
         durations_s.append(board.chip.elapsed_s + board.chip.busy_s - start_s)
@@ -168,7 +168,7 @@ def test_carrier_sense_lasts_from_the_preamble_to_the_end(
 ):
     board = Board(monkeypatch, links=[("a", "b", 20, loss)]).start_driver((255, 0.1, full_duplex))
     board.transmit_from("b", 1, LONG_FRAME)
-    board.submit(submitted_at_s, b"x")
+    board.submit_requests(submitted_at_s, b"x")
     assert len(board.finish_run()) == 1 + (expected_start_s > 3 and not loss)
     assert board.channel.start_times_s["a"] == [pytest.approx(expected_start_s, abs=0.011)]
     assert board.controller.error_count == loss
@@ -177,7 +177,7 @@ def test_carrier_sense_lasts_from_the_preamble_to_the_end(
 @pytest.mark.parametrize(("flag", "expected_delay_s"), [(0x04, 20.25 * 0.008192), (0x10, LONG_FRAME_S)])
 def test_false_preamble_or_header_delays_a_frame_only_briefly(board, flag, expected_delay_s):
     board.chip.raise_flags(flag)
-    board.submit(0, b"x")
+    board.submit_requests(0, b"x")
     board.finish_run()
     assert board.channel.start_times_s["a"] == [pytest.approx(expected_delay_s)]
 
@@ -185,7 +185,7 @@ def test_false_preamble_or_header_delays_a_frame_only_briefly(board, flag, expec
 def test_persistence_is_geometric_in_slots(monkeypatch):
     board = Board(monkeypatch).start_driver((63, 0.1, False))
     for index in range(300):
-        board.submit(10 * index, b"x")
+        board.submit_requests(10 * index, b"x")
     board.finish_run(3000)
     slot_counts = [round(start_s % 10 / 0.1, 3) for start_s in board.channel.start_times_s["a"]]
     assert all(count.is_integer() for count in slot_counts)
@@ -197,7 +197,7 @@ def test_frame_that_ends_during_a_pause_survives_the_next_transmission(board):
     board.transmit_from("b", 1, b"received")
     board.scheduler.run_until(20)
     board.is_paused = False
-    board.submit(20, b"overwrites the buffer")
+    board.submit_requests(20, b"overwrites the buffer")
     assert board.finish_run() == [(b"received", 12.25), None]
 
 
@@ -216,7 +216,7 @@ def test_flag_that_rises_before_the_others_are_cleared_is_not_lost(board):
 def test_restarted_chip_is_detected_and_transmits_nothing(board, frames):
     board.chip.reset_chip()
     with pytest.raises(OSError, match="restarted"):
-        board.submit(1, *frames)
+        board.submit_requests(1, *frames)
         board.scheduler.run_until(5)
     assert not any(command.startswith("83") for command, _ in board.transfers)
 
@@ -224,7 +224,7 @@ def test_restarted_chip_is_detected_and_transmits_nothing(board, frames):
 @pytest.mark.parametrize("has_chip_timer", [True, False])
 def test_transmission_that_never_ends_is_a_failure(board, has_chip_timer):
     board.chip.handle_ready = lambda: None
-    board.submit(1, b"x")
+    board.submit_requests(1, b"x")
     if not has_chip_timer:
         board.chip.reset_chip()
     with pytest.raises(TimeoutError, match="aborted" if has_chip_timer else "did not finish"):
@@ -260,7 +260,7 @@ def test_wrong_wiring_and_a_missing_library_are_named(monkeypatch):
 def test_select_and_antenna_pins_follow_the_commands(monkeypatch):
     pins = f"&select_pin={SELECT_PIN}&transmit_enable_pin={TRANSMIT_PIN}&receive_enable_pin={RECEIVE_PIN}"
     board = Board(monkeypatch, TARGET + pins).start_driver()
-    board.submit(1, b"x", b"y")
+    board.submit_requests(1, b"x", b"y")
     board.scheduler.run_until(1.3)
     assert not any(pins[SELECT_PIN] for _, pins in board.transfers) and board.pins[SELECT_PIN]
     states = [
@@ -290,7 +290,7 @@ def test_set_up_commands(monkeypatch, options, expected_commands):
     [(False, "8001", "BUSY is high"), (True, "8638700000", "requires STANDBY"), (True, "897f", "STANDBY_RC")],
 )
 def test_emulated_chip_ignores_a_command_in_the_wrong_state(board, is_ready, command, expected_reason):
-    board.chip.wait(is_ready * 0.001)
+    board.chip.advance_time(is_ready * 0.001)
     board.chip.transfer_bytes(bytes.fromhex(command))
     assert [expected_reason in violation for violation in board.chip.violations] == [True]
 

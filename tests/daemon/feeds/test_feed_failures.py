@@ -409,7 +409,7 @@ def test_standby_gives_caltopo_only_the_newest_fix_after_a_takeover(monkeypatch)
     [(-3600, 0, 1200, 0), (-3600, 0, 10, 1), (0, 3600, 10, 1), (-3600, -3600, 10, 1)],
     ids=["old_fix", "fresh_fix", "fast_sender", "both_slow"],
 )
-def test_coordinator_whose_clock_is_behind_the_sender_s_reports_only_a_fresh_fix_to_caltopo(
+def test_coordinator_whose_clock_is_behind_the_senders_reports_only_a_fresh_fix_to_caltopo(
     monkeypatch, clock_error_s, sender_error_s, delay_s, expected_count
 ):
     network = MemberNetwork()
@@ -435,7 +435,7 @@ WRONG_CLOCK_XFAIL = pytest.mark.xfail(strict=True, raises=AssertionError, reason
 @pytest.mark.parametrize(
     "clock_error_s", [0, *(pytest.param(value, marks=WRONG_CLOCK_XFAIL) for value in (-3600, 3600))]
 )
-def test_tak_feed_with_a_wrong_clock_sends_a_current_position_or_gives_up_its_lease(
+def test_tak_feed_with_a_wrong_clock_sends_a_current_position_or_releases_its_lease(
     monkeypatch, clock_error_s
 ):
     network, arbiter = MemberNetwork(), FeedArbiter()

@@ -59,7 +59,7 @@ def test_proven_links_of_a_contact_are_no_flood():
         rig.advance_time(20)
 
 
-def test_members_leave_room_for_a_reply_under_a_duty_cycle():
+def test_members_leave_capacity_for_a_reply_under_a_duty_cycle():
     rig, gateway, handheld = create_attached_rig(gateway_count=1)
     send_data(gateway, handheld, generate_identity(rig.random))
     backlog, gateway.is_queue_stalled = gateway.boundary._router._backlog, True
@@ -74,14 +74,14 @@ OWN_BACKLOG = pytest.mark.xfail(strict=True, raises=AssertionError, reason="they
 
 
 @pytest.mark.parametrize("outsider_bytes", [0, pytest.param(10_000, marks=OWN_BACKLOG)])
-def test_contact_s_replies_use_the_whole_radio_queue(outsider_bytes):
+def test_contacts_replies_use_the_whole_radio_queue(outsider_bytes):
     rig, gateway, handheld = create_attached_rig(gateway_count=1)
     send_data(gateway, handheld, generate_identity(rig.random))
     gateway.queued_bytes, gateway.queued_outsider_bytes = 10_000, outsider_bytes
     assert all(inject_body(rig, handheld, 240) for _ in range(10))
 
 
-def test_first_proof_and_path_response_pass_a_duty_cycle_s_backlog():
+def test_first_proof_and_path_response_pass_a_duty_cycles_backlog():
     rig, gateway, handheld = create_attached_rig(gateway_count=1)
     replies = [
         mention(gateway, handheld, generate_identity(rig.random)) for mention in (send_data, request_path)
@@ -94,21 +94,21 @@ def test_first_proof_and_path_response_pass_a_duty_cycle_s_backlog():
     assert not any(map(gateway.inject_packet, replies))
 
 
-def test_stranger_s_direct_message_passes_every_two_minutes():
+def test_strangers_direct_message_passes_every_two_minutes():
     rig, _, handheld = create_attached_rig(gateway_count=1)
     for index in range(12):
         assert is_direct_message_admitted(rig, handheld), index
         rig.advance_time(120)
 
 
-def test_second_stranger_s_message_of_the_same_size_is_admitted():
+def test_second_strangers_message_of_the_same_size_is_admitted():
     rig, _, handheld = create_attached_rig(gateway_count=1)
     for _ in range(2):
         assert inject_body(rig, handheld, 208)
         rig.advance_time(10)
 
 
-def test_third_stranger_s_message_of_the_same_size_is_admitted():
+def test_third_strangers_message_of_the_same_size_is_admitted():
     rig, _, handheld = create_attached_rig(gateway_count=1)
     for _ in range(3):
         assert inject_body(rig, handheld, 208)
@@ -116,7 +116,7 @@ def test_third_stranger_s_message_of_the_same_size_is_admitted():
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it cannot be told from a retry of the first")
-def test_second_stranger_s_long_message_of_the_same_size_is_admitted():
+def test_second_strangers_long_message_of_the_same_size_is_admitted():
     rig, _, handheld = create_attached_rig(gateway_count=1)
     for _ in range(2):
         assert inject_body(rig, handheld, 272)
@@ -124,7 +124,7 @@ def test_second_stranger_s_long_message_of_the_same_size_is_admitted():
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a single packet cannot be told from junk")
-def test_contact_s_opportunistic_reply_is_admitted_during_a_flood():
+def test_contacts_opportunistic_reply_is_admitted_during_a_flood():
     rig, gateway, handheld = create_attached_rig(gateway_count=1)
     send_data(gateway, handheld, generate_identity(rig.random))
     for _ in range(60):
@@ -154,7 +154,7 @@ def test_path_responses_that_a_stranger_causes_take_at_most_two_percent(is_lxmf_
 
 
 @pytest.mark.parametrize("duty_cycle_percent", [1, 10])
-def test_low_duty_cycle_s_backlog_defers_a_lookup(duty_cycle_percent):
+def test_low_duty_cycles_backlog_defers_a_lookup(duty_cycle_percent):
     rig, gateway, handheld = create_attached_rig(gateway_count=1)
     backlog, gateway.is_queue_stalled = gateway.boundary.backlog, True
     backlog._parameters = replace(backlog._parameters, duty_cycle_percent=duty_cycle_percent)

@@ -118,7 +118,7 @@ def test_retry_detector_passes_an_attempt_of_every_stock_message():
         assert attempt_times_s & admitted_times_s, (interval_s, start_s)
 
 
-def test_accepted_links_leave_room_for_other_links_and_expire_unless_used():
+def test_accepted_links_leave_capacity_for_other_links_and_expire_unless_used():
     rig, gateway, target = create_attached_rig(gateway_count=1)
     flood_packets = [accept_link(gateway, target) for _ in range(40)]
     used_link = accept_link(gateway, target + 1)

@@ -18,7 +18,7 @@ from ridgemesh.gateway.whitelist.handheld_cache import ATTRIBUTE_BYTES_MAX, Hand
 from ridgemesh.gateway.whitelist.hash_table import LendingHashTable
 
 
-def test_deferred_message_stays_with_its_sender_until_there_is_room():
+def test_deferred_message_stays_with_its_sender_until_there_is_capacity():
     rig, gateway, handheld = create_attached_rig()
     packet, dispatcher = (
         Packet(PacketKind.MESSAGE, COORDINATOR, handheld, b"order"),
@@ -112,7 +112,7 @@ def test_senders_that_can_retry_wait_first(queued_bytes, expected_names):
 
 
 @pytest.mark.parametrize(("payload_bytes", "expected_count"), [(200, 2), (50, 8)])
-def test_busy_sender_leaves_room_for_a_short_message_of_another(payload_bytes, expected_count):
+def test_busy_sender_leaves_capacity_for_a_short_message_of_another(payload_bytes, expected_count):
     rig, gateway, handheld = create_attached_rig(coordinator_count=2)
     gateway.is_queue_stalled = True
     for index in range(20):

@@ -97,7 +97,7 @@ def test_update_that_is_still_in_the_former_tree_moves_no_handheld(delay_s, seed
     assert_relayed_update_moves_no_handheld(delay_s, seed)
 
 
-def test_update_that_precedes_its_relay_s_report_moves_no_handheld():
+def test_update_that_precedes_its_relays_report_moves_no_handheld():
     for delay_s, seed in (12, 16), (8, 4), (0, 8), (16, 5):
         assert_relayed_update_moves_no_handheld(delay_s, seed, ["relay0"])
 

@@ -101,7 +101,7 @@ def test_reply_whose_five_attempts_lie_in_one_period_of_dropping_passes(backlog_
     assert any(admissions)
 
 
-def test_other_contact_s_only_copy_of_a_reply_is_no_stock_retry():
+def test_other_contacts_only_copy_of_a_reply_is_no_stock_retry():
     rig, gateway, handheld, inject_reply = create_contact(has_ratchet=True)
     send_data(gateway, handheld, generate_identity(rig.random))
     for index in range(9):  # A tenth unproven reply counts as a flood.

@@ -187,7 +187,7 @@ def test_power_loss_during_a_checkpoint_leaves_the_last_complete_one(seed):
         assert expected in candidates
 
 
-def test_checkpoint_with_a_gap_another_writer_or_no_room_replaces_nothing():
+def test_checkpoint_with_a_gap_another_writer_or_no_capacity_replaces_nothing():
     slots, label = CheckpointSlots(SimulatedFlash(size_bytes=8192), 4096), CheckpointLabel(1, 1, 2)
     write_checkpoint(slots, label, b"ab")
     write_checkpoint(slots, CheckpointLabel(2, 1, 4096), bytes(4096))

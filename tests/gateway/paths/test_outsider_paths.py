@@ -25,7 +25,7 @@ NO_FORWARDING = pytest.mark.xfail(strict=True, raises=AssertionError, reason="th
     ("is_forwarded", "is_presigned"),
     [(True, False), (False, True), pytest.param(False, False, marks=NO_FORWARDING)],
 )
-def test_outsider_s_path_request_fetches_the_announce_of_an_idle_handheld(is_forwarded, is_presigned):
+def test_outsiders_path_request_fetches_the_announce_of_an_idle_handheld(is_forwarded, is_presigned):
     rig = Rig(gateway_count=1, has_presigned_announces=is_presigned)
     if not is_forwarded:  # As by a stock hub.
         rig.hub._request_path = lambda *arguments: None
@@ -50,7 +50,7 @@ def test_path_requests_for_every_handheld_keep_the_request_interval_of_a_shared_
     assert 0 < gateway.boundary.get_status()["handhelds"]["announces_requested"] <= 5
 
 
-def test_one_client_s_flood_evicts_no_other_link_or_reverse_entry(monkeypatch):
+def test_one_clients_flood_evicts_no_other_link_or_reverse_entry(monkeypatch):
     for name in "LINK_COUNT_MAX", "REVERSE_COUNT_MAX":
         monkeypatch.setattr(transport, name, 40)
     rig, _, handheld = create_attached_rig(gateway_count=1, coordinator_count=2)

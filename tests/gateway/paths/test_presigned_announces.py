@@ -63,7 +63,7 @@ def test_damaged_presigned_announce_is_not_stored(content):
 
 
 @pytest.mark.parametrize("writes_to_outsider", [True, False])
-def test_gateway_that_lost_a_handheld_s_own_announce_asks_for_it(writes_to_outsider):
+def test_gateway_that_lost_a_handhelds_own_announce_asks_for_it(writes_to_outsider):
     """Only that one can have a public call sign."""
     rig, gateway = create_idle_rig()
     rig.advance_time(90)

@@ -14,7 +14,7 @@ from ridgemesh.testbed.sim.host import create_memory_database
     ("previous_clock_error_s", "wiped_gateway_count", "downtime_s"),
     [(0, 2, 30), (86_400, 2, 30), pytest.param(86_400, 0, 6 * 3600, marks=pytest.mark.slow)],
 )
-def test_wiped_handheld_takes_its_path_from_a_gateway_that_forgot_it(
+def test_wiped_handheld_takes_its_path_from_a_gateway_that_evicted_it(
     previous_clock_error_s, wiped_gateway_count, downtime_s
 ):
     links = create_chain("gateway0", "handheld0")

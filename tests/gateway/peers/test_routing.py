@@ -93,7 +93,7 @@ def test_packet_that_arrives_at_two_gateways_leaves_one_server(delay_s, order):
     rig.assert_reachable(rig.handhelds[0])
 
 
-def test_sender_whose_location_names_a_dead_gateway_searches():
+def test_sender_whose_location_names_a_failed_gateway_searches():
     rig = Rig()
     first, second, third = rig.gateways
     sender, recipient = rig.handhelds[:2]

@@ -83,7 +83,7 @@ def test_first_packet_after_restart_is_judged_on_restored_whitelist():
     assert all(map(gateway.inject_packet, replies))
 
 
-def test_later_successors_replace_dead_replicas():
+def test_later_successors_replace_failed_replicas():
     rig, gateway, handheld = create_attached_rig(gateway_count=6)
     for peer in rig.gateways[1:3]:
         peer.crash_node()

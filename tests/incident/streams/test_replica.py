@@ -98,7 +98,7 @@ def test_record_under_a_later_key_is_read_once_the_roster_arrives():
     assert get_log_status(night)["rejected_entry_count"] == 0
 
 
-def test_peer_gets_from_the_gateway_what_a_dead_owner_has_proven_and_not_pushed():
+def test_peer_gets_from_the_gateway_what_a_failed_owner_has_proven_and_not_pushed():
     simulation = create_command_district()
     handheld = simulation.handhelds[0]
     with patch.object(Publisher, "schedule_push"):
@@ -140,7 +140,7 @@ def test_rows_of_an_earlier_release_reach_the_gateways_and_are_written_once():
 
 
 @pytest.mark.slow
-def test_lone_new_coordinator_gets_the_picture_first_and_then_the_history_newest_first():
+def test_lone_new_coordinator_gets_the_state_first_and_then_the_history_newest_first():
     simulation = create_lone_district(latency_s=0.3)
     (day, night), (injured, reporter) = simulation.coordinators, simulation.handhelds
     raise_alert(simulation, injured)
@@ -163,7 +163,7 @@ def test_lone_new_coordinator_gets_the_picture_first_and_then_the_history_newest
 
 
 @pytest.mark.slow
-def test_picture_outlives_a_store_that_has_wrapped_around(monkeypatch):
+def test_checkpoint_outlives_a_store_that_has_wrapped_around(monkeypatch):
     monkeypatch.setattr(host, "DEFAULT_STORE_BYTES", 8 * PAGE_BYTES)
     simulation = create_command_district(3)
     (first, second, night), (gateway,) = simulation.coordinators, simulation.gateways

@@ -53,7 +53,7 @@ def change_shift(simulation, *other_stopped_nodes):
 
 @pytest.mark.slow
 @pytest.mark.parametrize("stopped_gateway_index", range(4))
-def test_next_coordinator_shows_the_sos_of_a_dead_radio_with_its_time_of_reception(stopped_gateway_index):
+def test_next_coordinator_shows_the_sos_of_a_failed_radio_with_its_time_of_reception(stopped_gateway_index):
     simulation = create_district(gateway_count=4)
     send_proven_alert(simulation, simulation.handhelds[0])
     (expected,) = list_alerts(simulation.coordinators[0])

@@ -159,7 +159,7 @@ def test_long_callout_goes_first_to_members_that_attached_before_the_coordinator
 
 @pytest.mark.slow
 @pytest.mark.parametrize(("seed", "trigger"), [(1, "long text"), (2, "restart")])
-def test_handheld_s_unicast_group_message_soon_reaches_a_member_that_it_never_heard(seed, trigger):
+def test_handhelds_unicast_group_message_soon_reaches_a_member_that_it_never_heard(seed, trigger):
     simulation, sender, members = create_sparse_district(seed=seed)
     simulation.advance_time(120)
     service = GroupService(sender.node.messenger)

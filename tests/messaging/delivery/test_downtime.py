@@ -96,7 +96,7 @@ def test_clock_correction_before_a_reboot_is_no_downtime(network, sender, recipi
     assert sender.get_message_status(order) == "delivered"
 
 
-def test_one_member_s_fast_clock_extends_no_lifetime(network, sender, recipient):
+def test_one_members_fast_clock_extends_no_lifetime(network, sender, recipient):
     sender.reboot_host()
     network.endpoints[2].clock_error_s = 86_400
     network.endpoints[2].send_message(sender, "Radio check")

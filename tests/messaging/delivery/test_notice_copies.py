@@ -40,7 +40,7 @@ def test_copies_of_an_sos_make_one_complete_row_in_any_order(network, sender, re
     assert recipient.events[-1].message == message
 
 
-def test_each_coordinator_s_acknowledgement_is_saved_once(network, sender):
+def test_each_coordinators_acknowledgement_is_saved_once(network, sender):
     notice_id = get_notice(SosService(sender.messenger).send_alert(None, network.now_s).message).notice_id
     network.advance_time(10)
     for coordinator in network.endpoints[1:]:

@@ -12,11 +12,7 @@ from ridgemesh.crypto.roster import Role
 from ridgemesh.daemon.api.mailbox import create_inbox_record
 from ridgemesh.incident.groups import GroupService
 from ridgemesh.incident.sos import SosService
-from ridgemesh.messaging.delivery.records import (
-    UNCHANGED_KEYS,
-    EnvelopeHeader,
-    split_envelope_header,
-)
+from ridgemesh.messaging.delivery.records import UNCHANGED_KEYS, EnvelopeHeader, split_envelope_header
 from ridgemesh.messaging.model import COMMAND_RECIPIENT, Location
 from ridgemesh.messaging.notices import resend_message
 from ridgemesh.messaging.store.conversations import list_conversation_messages
@@ -134,7 +130,7 @@ def test_broadcast_countermand_is_newest_although_its_reply_is_held(network, rec
     assert list_texts(recipient, COMMAND_RECIPIENT) == [("Enter", False), (countermand, False)]
 
 
-def test_order_that_arrives_while_a_broadcast_s_reply_is_held_stays_newest(network, recipient):
+def test_order_that_arrives_while_a_broadcasts_reply_is_held_stays_newest(network, recipient):
     base, post = network.endpoints[2:]
     countermand = broadcast_countermand(network, recipient)
     network.advance_time(1)
@@ -159,7 +155,7 @@ def mark_open_bug(value, reason):
 
 
 @pytest.mark.parametrize("delay_s", [300, mark_open_bug(1, "a raised key passes its author's proven keys")])
-def test_broadcast_countermand_stays_before_its_author_s_next_text(network, recipient, delay_s):
+def test_broadcast_countermand_stays_before_its_authors_next_text(network, recipient, delay_s):
     base, post = network.endpoints[2:]
     countermand = broadcast_countermand(network, recipient, interval_s=170)
     network.advance_time(delay_s)
@@ -265,7 +261,7 @@ def test_failed_resend_is_sent_again_after_the_clock_was_set_back(network, recip
 
 
 @pytest.mark.parametrize("outage_s", [30, 900])
-def test_countermand_stays_newest_if_the_fast_clock_s_log_arrives_first(network, recipient, outage_s):
+def test_countermand_stays_newest_if_the_fast_clocks_log_arrives_first(network, recipient, outage_s):
     base, post = network.endpoints[2:]
     base.clock_error_s = 3600
     base.send_message(recipient, "Enter")

@@ -106,7 +106,7 @@ def test_resend_pending_repeats_an_attempt_without_a_timeout(network, sender, re
     assert sender.messenger.get_status(network.now_s)["timeouts"] == 0
 
 
-def test_proof_waits_for_queue_room(network, sender, recipient):
+def test_proof_waits_for_queue_capacity(network, sender, recipient):
     recipient.has_queue_capacity = False
     message = sender.send_message(recipient, "text")
     network.advance_time(10)

@@ -20,7 +20,7 @@ def test_long_group_message_soon_reaches_an_unheard_coordinator():
     simulation.wait_until(simulation.coordinators[0].list_inbox_contents, timeout_s=300)
 
 
-def test_coordinator_s_long_group_message_soon_reaches_its_peer():
+def test_coordinators_long_group_message_soon_reaches_its_peer():
     simulation = create_simulation(
         1, handheld_count=132, coordinator_count=2, startup_s=0, backbone={"announces_per_s": 0.1}
     )

@@ -32,7 +32,7 @@ def find_reply_link(simulation):
     return simulation.outsiders[0].node.messenger._outsiders._links.find_reply_link(public_key)
 
 
-def test_links_of_an_outsider_s_earlier_sessions_are_released(simulation):
+def test_links_of_an_outsiders_earlier_sessions_are_released(simulation):
     handheld, outsider = simulation.handhelds[0], simulation.outsiders[0]
     for index in range(10):
         message = send_text(outsider, handheld, f"update {index}", is_direct=True)
@@ -50,7 +50,7 @@ def test_unanswered_link_requests_are_released(simulation):
     assert count_links(simulation) == 0
 
 
-def test_message_that_its_link_s_close_overtakes_is_shown(simulation):
+def test_message_that_its_links_close_overtakes_is_shown(simulation):
     handheld, outsider = simulation.handhelds[0], simulation.outsiders[0]
     receive_payload, delayed_payloads = handheld.node.messenger.receive_payload, []
 
@@ -68,7 +68,7 @@ def test_message_that_its_link_s_close_overtakes_is_shown(simulation):
     assert handheld.list_inbox_contents() == ["Road is open"]
 
 
-def test_stranger_s_long_direct_text_arrives():
+def test_strangers_long_direct_text_arrives():
     simulation = create_simulation(handheld_count=1, outsider_count=1, backbone={"announces_per_s": 0.1})
     send_text(simulation.outsiders[0], simulation.handhelds[0], "x" * 900, is_direct=True)
     simulation.advance_time(720)
@@ -125,7 +125,7 @@ def test_flood_that_the_handheld_can_decrypt_opens_a_reply_link(simulation, is_v
     assert gateway.get_node_status()["radio"]["airtime_s"] - start_airtime_s < 0.15 * 400
 
 
-def test_stranger_s_message_creates_no_whitelist_entry(simulation):
+def test_strangers_message_creates_no_whitelist_entry(simulation):
     def count_entries():
         return simulation.gateways[0].get_node_status()["whitelist"]["remote_addresses"]["count"]
 
@@ -140,7 +140,7 @@ def test_stranger_s_message_creates_no_whitelist_entry(simulation):
 
 
 @pytest.mark.slow
-def test_finished_links_make_room_for_the_next_direct_reply():
+def test_finished_links_free_capacity_for_the_next_direct_reply():
     options = {"radio": {"bitrate_bps": 9600}, "backbone": {"announces_per_s": 0.1}}
     simulation = create_simulation(handheld_count=28, outsider_count=1, **options)
     (outsider,) = simulation.outsiders

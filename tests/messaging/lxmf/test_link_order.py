@@ -32,7 +32,7 @@ def list_arrival_contexts(seed, is_emergency=False, inject_fault=None, **options
 
 
 @pytest.mark.parametrize("relay_count", [0, 2])
-def test_emergency_follows_its_link_s_round_trip_packet(relay_count):
+def test_emergency_follows_its_links_round_trip_packet(relay_count):
     contexts = list_arrival_contexts(1, is_emergency=True, relay_count=relay_count)
     assert contexts == [Context.LINK_RTT, Context.NONE]
 

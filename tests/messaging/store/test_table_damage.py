@@ -179,7 +179,7 @@ def test_running_node_answers_nothing_from_an_altered_summary(tmp_path, database
             assert status_code == 507 and table in response["error"]
 
 
-def test_outsider_s_row_that_is_altered_before_a_recovery_is_not_used(database):
+def test_outsiders_row_that_is_altered_before_a_recovery_is_not_used(database):
     peer = MessageStore(database).get_peer(OUTSIDER)
     database.deserialize(database.serialize().replace(b"Sheriff", b"Sherifg"))
     store = MessageStore(database)

@@ -7,7 +7,7 @@ from ridgemesh.incident.assignments import list_teammates
 from ridgemesh.incident.team_changes import TeamService
 
 
-def test_team_does_not_list_the_next_holder_of_a_guest_s_short_address():
+def test_team_does_not_list_the_next_holder_of_a_guests_short_address():
     district = CertifiedDistrict(["handheld0"])
     simulation, coordinator, member = (
         district.simulation,

@@ -11,7 +11,7 @@ from ridgemesh.node.health.report import REPORT, parse_report
 from ridgemesh.radio.wire.frame import parse_frame
 
 
-def test_parent_reports_each_of_twelve_dead_children():
+def test_parent_reports_each_of_twelve_failed_children():
     monitor, children = NeighborMonitor(Arena(1000)), range(1, 13)
     for now_s in range(0, 300, 15):
         neighbors = [{"short_address": child, "silent_s": now_s, "interval_s": 32} for child in children]

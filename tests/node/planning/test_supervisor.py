@@ -214,7 +214,7 @@ def test_unconfirmed_share_is_repeated_ever_more_slowly():
     assert counts[0] >= 6 and 1 <= counts[1] <= 3
 
 
-def test_overload_that_silences_a_relay_does_not_block_its_own_cure():
+def test_overload_that_silences_a_relay_does_not_block_its_own_new_plan():
     district = ReportingDistrict()
     relay = district.addresses["relay1"]
     district.deaf.add(relay)

@@ -24,7 +24,7 @@ from ridgemesh.testbed.sim.authority import publish_changes
 
 
 @pytest.mark.parametrize("is_disk_full", [False, True])
-def test_coordinator_with_a_full_disk_does_not_send_a_revoked_author_s_order(is_disk_full):
+def test_coordinator_with_a_full_disk_does_not_send_a_revoked_authors_order(is_disk_full):
     simulation = create_command_district(coordinator_count=3)
     (_, peer, author), handheld = simulation.coordinators, simulation.handhelds[0]
     simulation.crash_node(handheld)

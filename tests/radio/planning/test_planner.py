@@ -111,7 +111,7 @@ def test_estimated_handhelds_are_not_expected_to_leave_a_crowded_branch():
     assert plan.cells == cells and plan.shares[3].parent == 2
 
 
-def test_relay_with_a_hopeless_link_does_not_hide_the_saturation_of_its_tree():
+def test_relay_with_an_unusable_link_does_not_hide_the_saturation_of_its_tree():
     links = [(1, 3, 25), (2, 3, 7), (1, 4, 0)]
     survey = create_survey([1, 2], links, [(60, {1: 20}), (30, {3: 20}), (1, {4: 20})])
     assert plan_survey(survey, 2500).shares[3].parent == 2

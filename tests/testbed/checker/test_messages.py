@@ -137,7 +137,7 @@ def test_outcome_of_a_private_message_at_another_coordinator_is_a_violation():
         ),
     ],
 )
-def test_audit_compares_the_sender_s_disk_with_its_events(event, statement, promise, expected_detail):
+def test_audit_compares_the_senders_disk_with_its_events(event, statement, promise, expected_detail):
     simulation, _ = simulate_event(event)
     simulation.nodes["handheld0"].host.database.execute(statement)
     assert list_violations(simulation) == [(promise, "handheld0", f"message 0 {expected_detail}")]

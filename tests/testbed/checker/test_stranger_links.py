@@ -62,11 +62,11 @@ def inject_link_drops(monkeypatch, context):
     monkeypatch.setattr(InboundForwarder, "_receive_link_packet", receive_or_drop)
 
 
-def test_identification_on_a_stranger_s_second_link_may_be_dropped():
+def test_identification_on_a_strangers_second_link_may_be_dropped():
     assert run_links(STOCK_PACKETS) == (1, 1, 0)
 
 
-def test_identification_on_a_stranger_s_first_link_must_pass(monkeypatch):
+def test_identification_on_a_strangers_first_link_must_pass(monkeypatch):
     inject_link_drops(monkeypatch, Context.LINK_IDENTIFY)
     assert run_links(STOCK_PACKETS[3:]) == (1, 0, 1)
 
@@ -76,7 +76,7 @@ def test_identification_must_pass_after_a_contact(monkeypatch):
     assert run_links(STOCK_PACKETS, has_contact=True) == (1, 0, 1)
 
 
-def test_stranger_s_message_must_pass_beyond_half_of_the_burst(monkeypatch):
+def test_strangers_message_must_pass_beyond_half_of_the_burst(monkeypatch):
     monkeypatch.setattr(inbound, "_OPTIONAL_LINK_CONTEXTS", [Context.NONE])
     assert run_links([*STOCK_PACKETS[:-1], (1, Context.NONE, 208, 0)]) == (1, 0, 1)
 

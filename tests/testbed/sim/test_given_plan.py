@@ -8,7 +8,7 @@ from ridgemesh.testbed.sim.given_plan import create_given_plan, get_installation
 from ridgemesh.testbed.sim.medium import RadioLink
 
 
-def test_plan_follows_earlier_moves_and_foresees_no_later_one():
+def test_plan_follows_earlier_moves_and_anticipates_no_later_one():
     options = GeneratorOptions(
         seed=825, relays=5, gateways=2, handhelds=12, outsiders=0, duration=60, frequencies=8
     )

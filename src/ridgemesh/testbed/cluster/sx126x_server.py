@@ -40,7 +40,7 @@ class Sx126xServer(SerialModemServer):
         if command == BusMessage.RESET:
             self.chip.reset_chip()
         elif command in (BusMessage.WRITE, BusMessage.EXCHANGE):
-            self.chip.wait(self.chip.busy_s)
+            self.chip.advance_time(self.chip.busy_s)
             response = self.chip.transfer_bytes(data)
             if command == BusMessage.EXCHANGE:
                 self._write_bytes(encode_kiss_frame(command, response))

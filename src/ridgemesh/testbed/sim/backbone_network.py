@@ -185,7 +185,7 @@ class Connection:
         self._client = None
         self._upstream.schedule_delivery(self.close_at_hub)
 
-    def abandon(self) -> None:
+    def detach_client(self) -> None:
         """Lose the client without a reset, so that the hub keeps a half-open connection."""
         self._client = None
         self._upstream.is_blocked = lambda: True
@@ -362,7 +362,7 @@ class BackboneNetwork:
         self._apply_to_connections(name, Connection.flush_backlogs)
 
     def abandon_connections(self, name: str) -> None:
-        self._apply_to_connections(name, Connection.abandon)
+        self._apply_to_connections(name, Connection.detach_client)
 
     def restart_hub(self) -> None:
         """Reset every connection and lose all paths and tunnels. The transport id stays."""

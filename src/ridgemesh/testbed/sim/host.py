@@ -133,10 +133,10 @@ class SimulatedHost:
         if self.database:
             self.database.rollback()
 
-    def pause(self) -> None:
+    def pause_node(self) -> None:
         self._paused_inputs = []
 
-    def resume(self) -> None:
+    def resume_node(self) -> None:
         inputs, self._paused_inputs = self._paused_inputs or [], None
         for handle_input in inputs:
             handle_input()

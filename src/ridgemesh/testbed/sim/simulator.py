@@ -98,10 +98,10 @@ class Simulator:
         self.hosts[name].power_off()
 
     def pause_node(self, name: str) -> None:
-        self.hosts[name].pause()
+        self.hosts[name].pause_node()
 
     def resume_node(self, name: str) -> None:
-        self.hosts[name].resume()
+        self.hosts[name].resume_node()
 
     def save_disk(self, name: str, snapshot_id: int) -> None:
         if flash := self.hosts[name].flash:

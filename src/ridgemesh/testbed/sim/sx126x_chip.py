@@ -72,7 +72,7 @@ class EmulatedSx126x:
         self._set_mode(ChipMode.STANDBY_RC)
         self.busy_s = _BOOT_S
 
-    def wait(self, duration_s: float) -> None:
+    def advance_time(self, duration_s: float) -> None:
         """Advance the host's time by `duration_s`. BUSY is high while `busy_s` is positive."""
         self.elapsed_s += duration_s
         self.busy_s = max(0.0, self.busy_s - duration_s)

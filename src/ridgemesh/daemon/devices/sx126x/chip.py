@@ -89,30 +89,30 @@ class Sx126xChip:
     def configure_chip(self) -> None:
         """Reset the chip, and leave it in standby on frequency 0."""
         self._bus.reset_chip()
-        self._write(_Opcode.SET_STANDBY, _STANDBY_RC)
+        self._write_command(_Opcode.SET_STANDBY, _STANDBY_RC)
         self._start_oscillator()
         lora = self._lora
-        self._write(_Opcode.SET_PACKET_TYPE, _PACKET_TYPE_LORA)
-        self._write(_Opcode.WRITE_REGISTER, *_Register.SYNC_WORD.to_bytes(2), *_PRIVATE_SYNC_WORD)
+        self._write_command(_Opcode.SET_PACKET_TYPE, _PACKET_TYPE_LORA)
+        self._write_command(_Opcode.WRITE_REGISTER, *_Register.SYNC_WORD.to_bytes(2), *_PRIVATE_SYNC_WORD)
         if (
-            response := self._read(_Opcode.READ_REGISTER, 2, *_Register.SYNC_WORD.to_bytes(2))
+            response := self._read_response(_Opcode.READ_REGISTER, 2, *_Register.SYNC_WORD.to_bytes(2))
         ) != _PRIVATE_SYNC_WORD:
             raise OSError(f"no SX126x answers on SPI: a register reads 0x{response.hex()}; check the wiring")
-        self._write(_Opcode.SET_ANTENNA_SWITCH, True)
-        self._write(_Opcode.SET_FALLBACK_MODE, _FALLBACK_STANDBY_OSCILLATOR)
+        self._write_command(_Opcode.SET_ANTENNA_SWITCH, True)
+        self._write_command(_Opcode.SET_FALLBACK_MODE, _FALLBACK_STANDBY_OSCILLATOR)
         self.set_frequency(0)
-        self._write(_Opcode.SET_AMPLIFIER, *_HIGH_POWER_AMPLIFIER)
-        self._write(_Opcode.SET_POWER, lora.power_dbm, _RAMP_200_US)
+        self._write_command(_Opcode.SET_AMPLIFIER, *_HIGH_POWER_AMPLIFIER)
+        self._write_command(_Opcode.SET_POWER, lora.power_dbm, _RAMP_200_US)
         modulation = lora.spreading_factor, _BANDWIDTH_CODES[lora.bandwidth_hz], lora.coding_rate - 4
-        self._write(_Opcode.SET_MODULATION, *modulation, lora.is_low_data_rate)
+        self._write_command(_Opcode.SET_MODULATION, *modulation, lora.is_low_data_rate)
         self._set_packet_size(LORA_PACKET_BYTES_MAX)
         # The vendor's corrections for 500 kHz, for a mismatched antenna, and for the IQ polarity.
         self._update_register(_Register.TX_MODULATION, 0x04, lora.bandwidth_hz != 500_000)
         self._update_register(_Register.TX_CLAMP, 0x1E, True)
         self._update_register(_Register.IQ_POLARITY, 0x04, True)
-        self._write(_Opcode.WRITE_REGISTER, *_Register.RX_GAIN.to_bytes(2), _BOOSTED_GAIN)
-        self._write(_Opcode.SET_BUFFER_ADDRESSES, 0, 0)
-        self._write(_Opcode.SET_IRQ_MASKS, *struct.pack(">4H", sum(Interrupt), sum(Interrupt), 0, 0))
+        self._write_command(_Opcode.WRITE_REGISTER, *_Register.RX_GAIN.to_bytes(2), _BOOSTED_GAIN)
+        self._write_command(_Opcode.SET_BUFFER_ADDRESSES, 0, 0)
+        self._write_command(_Opcode.SET_IRQ_MASKS, *struct.pack(">4H", sum(Interrupt), sum(Interrupt), 0, 0))
         self.enter_standby()
         self._check_device_errors()
 
@@ -120,21 +120,25 @@ class Sx126xChip:
         """The calibration after a reset has failed if the oscillator had no supply, so repeat it."""
         if self._tcxo_mv is not None:
             step_count = round(_TCXO_START_S * _TIMER_STEPS_PER_S)
-            self._write(_Opcode.SET_TCXO, TCXO_VOLTAGES_MV.index(self._tcxo_mv), *step_count.to_bytes(3))
-        self._write(_Opcode.CLEAR_DEVICE_ERRORS, 0, 0)
-        self._write(_Opcode.CALIBRATE, _CALIBRATE_ALL)
+            self._write_command(
+                _Opcode.SET_TCXO, TCXO_VOLTAGES_MV.index(self._tcxo_mv), *step_count.to_bytes(3)
+            )
+        self._write_command(_Opcode.CLEAR_DEVICE_ERRORS, 0, 0)
+        self._write_command(_Opcode.CALIBRATE, _CALIBRATE_ALL)
         # One calibration covers the whole list, so a retune needs none.
         lowest_hz, highest_hz = min(self._frequencies_hz), max(self._frequencies_hz)
-        self._write(_Opcode.CALIBRATE_IMAGE, lowest_hz // _IMAGE_STEP_HZ, highest_hz // _IMAGE_STEP_HZ + 1)
+        self._write_command(
+            _Opcode.CALIBRATE_IMAGE, lowest_hz // _IMAGE_STEP_HZ, highest_hz // _IMAGE_STEP_HZ + 1
+        )
 
     def _check_device_errors(self) -> None:
-        if errors := int.from_bytes(self._read(_Opcode.GET_DEVICE_ERRORS, 2)):
+        if errors := int.from_bytes(self._read_response(_Opcode.GET_DEVICE_ERRORS, 2)):
             hint = f"; its oscillator did not start with tcxo_mv={self._tcxo_mv}"
             raise OSError(f"SX126x reports errors 0x{errors:04x}{hint * bool(errors & _OSCILLATOR_ERROR)}")
 
     def check_settings(self) -> None:
         """A chip that has restarted, as after a dip in its supply, has another packet type and frequency."""
-        if self._read(_Opcode.GET_PACKET_TYPE, 1)[0] != _PACKET_TYPE_LORA:
+        if self._read_response(_Opcode.GET_PACKET_TYPE, 1)[0] != _PACKET_TYPE_LORA:
             raise ConnectionResetError("SX126x restarted and has lost its settings")
 
     def check_reception(self) -> None:
@@ -144,52 +148,52 @@ class Sx126xChip:
             raise OSError(f"SX126x has left reception for {mode=}")
 
     def enter_standby(self) -> None:
-        self._write(_Opcode.SET_STANDBY, _STANDBY_OSCILLATOR)
+        self._write_command(_Opcode.SET_STANDBY, _STANDBY_OSCILLATOR)
 
     def set_frequency(self, frequency: int) -> None:
         """Select an index into the list of frequencies. The chip must be in standby."""
         step_count = round(self._frequencies_hz[frequency] / _FREQUENCY_STEP_HZ)
-        self._write(_Opcode.SET_FREQUENCY, *step_count.to_bytes(4))
+        self._write_command(_Opcode.SET_FREQUENCY, *step_count.to_bytes(4))
 
     def start_reception(self) -> None:
         self._bus.select_antenna(is_transmitting=False)
         self._set_packet_size(LORA_PACKET_BYTES_MAX)
-        self._write(_Opcode.SET_RX, *_TIMER_CONTINUOUS.to_bytes(3))
+        self._write_command(_Opcode.SET_RX, *_TIMER_CONTINUOUS.to_bytes(3))
 
     def start_transmission(self, frame: bytes, timeout_s: float) -> None:
         """The chip must be in standby. It stops by itself after `timeout_s`, even if the host has stalled."""
         self._set_packet_size(len(frame))
-        self._write(_Opcode.WRITE_BUFFER, 0, *frame)
+        self._write_command(_Opcode.WRITE_BUFFER, 0, *frame)
         self.check_settings()
         self._bus.select_antenna(is_transmitting=True)
         step_count = min(round(timeout_s * _TIMER_STEPS_PER_S), _TIMER_CONTINUOUS - 1)
-        self._write(_Opcode.SET_TX, *step_count.to_bytes(3))
+        self._write_command(_Opcode.SET_TX, *step_count.to_bytes(3))
 
     def take_interrupts(self) -> Interrupt:
         """Return the flags that are set, and clear only those."""
-        if any(data := self._read(_Opcode.GET_IRQ_STATUS, 2)):
-            self._write(_Opcode.CLEAR_IRQ_STATUS, *data)
+        if any(data := self._read_response(_Opcode.GET_IRQ_STATUS, 2)):
+            self._write_command(_Opcode.CLEAR_IRQ_STATUS, *data)
         return Interrupt(int.from_bytes(data))
 
     def read_frame(self) -> tuple[bytes, float]:
         """Return the latest received frame and its margin."""
-        size_bytes, offset = self._read(_Opcode.GET_BUFFER_STATUS, 2)
-        rssi_units, snr_units = struct.unpack("Bbx", self._read(_Opcode.GET_PACKET_STATUS, 3))
-        frame = self._read(_Opcode.READ_BUFFER, size_bytes, offset)
+        size_bytes, offset = self._read_response(_Opcode.GET_BUFFER_STATUS, 2)
+        rssi_units, snr_units = struct.unpack("Bbx", self._read_response(_Opcode.GET_PACKET_STATUS, 3))
+        frame = self._read_response(_Opcode.READ_BUFFER, size_bytes, offset)
         return frame, self._lora.compute_margin_db(snr_units / 4, -rssi_units / 2)
 
     def _set_packet_size(self, size_bytes: int) -> None:
         """The packet has an explicit header, a CRC and standard IQ polarity."""
         preamble = get_sx126x_preamble_symbol_count(self._lora).to_bytes(2)
-        self._write(_Opcode.SET_PACKET_PARAMETERS, *preamble, 0, size_bytes, 1, 0)
+        self._write_command(_Opcode.SET_PACKET_PARAMETERS, *preamble, 0, size_bytes, 1, 0)
 
     def _update_register(self, register: _Register, mask: int, is_set: bool) -> None:
-        (value,) = self._read(_Opcode.READ_REGISTER, 1, *register.to_bytes(2))
-        self._write(_Opcode.WRITE_REGISTER, *register.to_bytes(2), value & ~mask | mask * is_set)
+        (value,) = self._read_response(_Opcode.READ_REGISTER, 1, *register.to_bytes(2))
+        self._write_command(_Opcode.WRITE_REGISTER, *register.to_bytes(2), value & ~mask | mask * is_set)
 
-    def _write(self, opcode: _Opcode, *arguments: int) -> None:
+    def _write_command(self, opcode: _Opcode, *arguments: int) -> None:
         self._bus.write_command(bytes([opcode, *arguments]))
 
-    def _read(self, opcode: _Opcode, size_bytes: int, *arguments: int) -> bytes:
+    def _read_response(self, opcode: _Opcode, size_bytes: int, *arguments: int) -> bytes:
         command = bytes([opcode, *arguments, 0])  # The chip sends its status before the data.
         return self._bus.exchange_bytes(command + bytes(size_bytes))[len(command) :]

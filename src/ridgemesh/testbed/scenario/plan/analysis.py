@@ -20,11 +20,7 @@ from ridgemesh.testbed.scenario.generator import (
 )
 from ridgemesh.testbed.scenario.plan.elevation import Array
 from ridgemesh.testbed.scenario.plan.propagation import Antennas, PropagationModel
-from ridgemesh.testbed.scenario.terrain import (
-    COVERAGE_MARGIN_DB_MIN,
-    RELAY_LINK_MARGIN_DB_MIN,
-    create_link,
-)
+from ridgemesh.testbed.scenario.terrain import COVERAGE_MARGIN_DB_MIN, RELAY_LINK_MARGIN_DB_MIN, create_link
 from ridgemesh.testbed.scenario.traffic import replace_traffic
 from ridgemesh.testbed.scenario.uplinks import Topology
 
@@ -135,7 +131,7 @@ class DistrictPlan:
         link_margins_db = model.compute_margins_db(summits, self._create_antennas(radios), _LINK_SAMPLE_COUNT)
         is_routed = np.array([site.name in self.routes for site in self.routers])
         is_uncovered = self.margins_db < COVERAGE_MARGIN_DB_MIN
-        uncovered_cells, impacts = self._cells.select(is_uncovered), []
+        uncovered_cells, impacts = self._cells.select_subset(is_uncovered), []
         for index, margins_db in enumerate(link_margins_db):
             if not (margins_db[:router_count][is_routed] >= RELAY_LINK_MARGIN_DB_MIN).any():
                 continue
@@ -146,7 +142,7 @@ class DistrictPlan:
             }
             for name in names & set(self._topology.relays) - self.routes.keys():
                 names |= self._topology.compute_routes(name).keys()
-            summit = summits.select([index])
+            summit = summits.select_subset([index])
             new_margins_db = np.maximum(
                 model.compute_margins_db(summit, uncovered_cells, _COVERAGE_SAMPLE_COUNT)[0],
                 self._combine_margins_db(names)[is_uncovered],
@@ -217,7 +213,7 @@ class DistrictPlan:
         radios = [*self.routers, *self.handhelds]
         antennas, links = self._create_antennas(radios), []
         for index, radio in enumerate(radios):
-            pair = antennas.select([index]), antennas.select(slice(index + 1, None))
+            pair = antennas.select_subset([index]), antennas.select_subset(slice(index + 1, None))
             (margins_db,) = self._model.compute_margins_db(*pair, _LINK_SAMPLE_COUNT)
             links += [
                 create_link(radio.name, radios[index + 1 + offset].name, float(margins_db[offset]))

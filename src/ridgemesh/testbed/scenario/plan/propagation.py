@@ -25,7 +25,7 @@ class Antennas(NamedTuple):
     altitude_m: Array
     loss_db: Array
 
-    def select(self, indexes: Array | slice | list[int]) -> "Antennas":
+    def select_subset(self, indexes: Array | slice | list[int]) -> "Antennas":
         return Antennas(*(values[indexes] for values in self))
 
 
@@ -50,7 +50,7 @@ class PropagationModel:
             for start in range(0, margins_db.shape[1], batch_size):
                 batch = slice(start, start + batch_size)
                 margins_db[index, batch] = self._compute_batch(
-                    sources.select([index]), targets.select(batch), fractions
+                    sources.select_subset([index]), targets.select_subset(batch), fractions
                 )
         return margins_db
 
