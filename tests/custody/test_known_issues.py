@@ -3,10 +3,11 @@
 from random import Random
 
 import pytest
-from support.canyon import create_canyon, create_team, submit_message
+from support.canyon import create_canyon, create_team, move_node, submit_message, wait_for_delivery
 from support.simulation import create_simulation
 
 from ridgemesh.custody.store import MEMBER_QUOTA
+from ridgemesh.testbed.sim.host import create_memory_database
 
 
 def expect_failure(reason):
@@ -69,3 +70,24 @@ def test_handheld_that_forges_link_addresses_stays_within_its_quota():
             forgery = bundle._replace(body=bytes([depositor, index]))
             carrier.node.custody._accept_bundle(forgery, depositor, False, now_s)
     assert carrier.get_node_status()["custody"]["held"] <= MEMBER_QUOTA
+
+
+@expect_failure("no order status reaches a sender that is out of range")
+def test_carried_text_of_a_wiped_sender_is_newest():
+    simulation, (carrier, source) = create_team(2)
+    coordinator = simulation.coordinators[0]
+    move_node(simulation, source, simulation.gateways[0])
+    wait_for_delivery(simulation, source, submit_message(simulation, source, to="command", text="First"), 300)
+    move_node(simulation, source, carrier)
+    simulation.crash_node(source, "empty")
+    source.host.database, source.host.utc_error_s = create_memory_database(), -3600
+    simulation.restart_node(source)
+    submit_message(simulation, source, to="command", text="Second")
+    simulation.advance_time(300)
+    move_node(simulation, carrier, simulation.gateways[0])
+    simulation.advance_time(300)
+    messages = coordinator.node.messenger.store.list_inbox()
+    assert [(message.content, message.is_late) for message in messages] == [
+        ("Second", False),
+        ("First", False),
+    ]

@@ -114,7 +114,7 @@ def test_expired_delegation_admits_nobody(district, monkeypatch):
 
 def test_expired_spare_radio_is_issued_to_a_person_whose_name_stays_at_the_coordinator(district, monkeypatch):
     delegate_to_base()
-    run_line("guest add volunteers.csv -n d/nodes/base --to out --hours 1")
+    assert "--modem sets another" in run_line("guest add volunteers.csv -n d/nodes/base --to out --hours 1")
     advance_clock(monkeypatch, 2)
     run_line("guest issue 'spare 1' 'Bo Example' --team Alpha -n d/nodes/base")
 

@@ -92,3 +92,16 @@ def test_relay_takes_no_sequence_number_from_a_parent_that_acknowledges_nothing(
     assert router.create_beacon(1030).sequence_number == (1030 if failure_count == 1 else 1000)
     router.record_ack(NEAR_GATEWAY, NEAR_GATEWAY, 1040)
     assert router.create_beacon(1040).sequence_number == 1030
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only its silence toward relays is evidence")
+@pytest.mark.parametrize("relay_links", [[], [["gateway0", "relay0", 60, 0]]], ids=["no relay", "near relay"])
+def test_gateway_that_cannot_receive_its_handheld_is_named(relay_links):
+    links = [*create_chain("gateway1", "relay0", "handheld0", margin_db=6), *relay_links]
+    links += create_chain("gateway0", "handheld0", margin_db=30)
+    simulation = create_simulation(links=links, backbone={"announces_per_s": 0.1}, startup_s=900)
+    one_way_link = ["gateway0", "handheld0", 30, 0, -30, 1]
+    simulation.apply_event("set_links", node="gateway0", links=[one_way_link, *relay_links])
+    simulation.handhelds[0].send_text(simulation.coordinators[0].address, "Segment 3 clear")
+    simulation.advance_time(900)
+    assert list_faults(simulation) == {"gateway0": "receiver_failed"}

@@ -7,7 +7,7 @@ import click
 from ridgemesh.cli.applicant_options import HOUR_RANGE, add_applicant_options, read_applicants
 from ridgemesh.cli.node_options import node_option
 from ridgemesh.cli.publish import send_certificates
-from ridgemesh.cli.setting_options import add_setting_options, format_settings
+from ridgemesh.cli.setting_options import add_setting_options, format_settings, warn_of_default_modem
 from ridgemesh.crypto.roster import Role
 from ridgemesh.daemon.client import NodeClient, NodeUnavailableError
 from ridgemesh.node.config_file import parse_shared_config
@@ -76,6 +76,8 @@ def add_guests(
         click.echo(
             f"Admitted {certificate.member.call_sign} until {format_expiry(certificate.expiry_s)}: {origin}"
         )
+    if any(node_directory for _, node_directory in guests):
+        warn_of_default_modem(config)
     if not guests:
         click.echo("Everyone listed is already a member.")
     if cards:

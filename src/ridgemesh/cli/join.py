@@ -5,7 +5,7 @@ from pathlib import Path
 
 import click
 
-from ridgemesh.cli.setting_options import add_setting_options, format_settings
+from ridgemesh.cli.setting_options import add_setting_options, format_settings, warn_of_default_modem
 from ridgemesh.core.errors import InputError
 
 
@@ -42,6 +42,7 @@ def command(
     config = parse_shared_config(format_settings(hubs, modem, assignments, [member.role]), member.role)
     check_report_recipient(config, update_file.roster)
     check_duty_cycle(config)
+    warn_of_default_modem(config)
     provision_node(
         directory, config, identity, update_file.unwrap_credentials(identity, member.short_address)
     )

@@ -7,10 +7,12 @@ import click
 
 from ridgemesh.core.errors import InputError
 from ridgemesh.crypto.roster import Role
-from ridgemesh.node.config import UPLINK_ROLES, ModemAddress
+from ridgemesh.node.config import UPLINK_ROLES, ModemAddress, NodeConfig
 from ridgemesh.node.config_file import FORMAT_VERSION, format_toml_value, parse_shared_config
 from ridgemesh.node.modem_limits import find_bandwidth_error, list_modem_warnings
 from ridgemesh.node.modem_settings import CHIP_POWER_SCHEMES, SAFE_POWER_DBM, parse_modem_settings
+
+DEFAULT_MODEM = "kiss+tcp://127.0.0.1:8001"  # Where `ridgemesh channel` listens.
 
 
 def add_setting_options(command: Callable[..., None]) -> Callable[..., None]:
@@ -23,7 +25,7 @@ def add_setting_options(command: Callable[..., None]) -> Callable[..., None]:
     )
     modem_option = click.option(
         "--modem",
-        default="kiss+tcp://127.0.0.1:8001",
+        default=DEFAULT_MODEM,
         show_default=True,
         metavar="URL",
         help="The radio modem.",
@@ -36,6 +38,12 @@ def add_setting_options(command: Callable[..., None]) -> Callable[..., None]:
         help="Any other setting, such as radio.bitrate_bps=1200. May be repeated.",
     )
     return hub_option(modem_option(set_option(command)))
+
+
+def warn_of_default_modem(config: NodeConfig) -> None:
+    """A device that joins a district does not inherit the modem of that district's provisioning."""
+    if str(config.modem) == DEFAULT_MODEM:
+        click.echo(f"Warning: radio.modem is the default, {DEFAULT_MODEM}; --modem sets another", err=True)
 
 
 def parse_assignment(assignment: str) -> tuple[str, str]:

@@ -71,7 +71,8 @@ def match_team(name: str, member_teams: Iterable[str]) -> str:
     if len(matches) != 1:
         similar = matches or _list_similar_names(name, teams)
         hint = f"; similar teams: {', '.join(similar)}" if similar else ""
-        raise InputError(f"team {name!r:.80} is {'ambiguous' if matches else 'not in the roster'}{hint}")
+        cause = "is ambiguous" if matches else "is not in the roster, or has no member now"
+        raise InputError(f"team {name!r:.80} {cause}{hint}")
     return matches[0]
 
 

@@ -1,6 +1,8 @@
 """Members that join a running district by certificate."""
 
+from contextlib import suppress
 from functools import partial
+from unittest.mock import Mock
 
 import pytest
 from support.busy_district import create_links
@@ -9,7 +11,7 @@ from support.certificates import CertifiedDistrict
 from support.membership import LINKS, assert_text_is_delivered, list_frames
 from support.simulation import call_node, create_chain
 
-from ridgemesh.core.errors import InputError
+from ridgemesh.core.errors import InputError, StorageError
 from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.crypto.certificate import parse_certificate, sign_certificate
 from ridgemesh.crypto.identity import KEY_BYTES
@@ -318,3 +320,35 @@ def test_flood_of_lookups_and_forgeries_gets_only_the_stated_airtime():
     )
     share = gateway.CERTIFICATE_AIRTIME_SHARE + gateway.VERDICT_AIRTIME_SHARE
     assert 10 < airtime_s < share * (duration_s + gateway.BURST_S)
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="only a gateway answers the lookup of a call sign")
+def test_later_call_sign_is_resolved_without_a_gateway():
+    district = create_district(["handheld0"], create_chain("handheld0", "relay0", "handheld1"))
+    node, roster = district.start_member("handheld0"), district.get_roster("handheld1")
+    district.simulation.advance_time(120)
+    with suppress(InputError):
+        resolve_address("handheld0", roster)
+    district.nodes["handheld1"].host.schedule_timer()
+    district.simulation.advance_time(120)
+    assert resolve_address("handheld0", roster) == node.address
+
+
+UNSAVED_CERTIFICATE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="an unsaved certificate would exceed the state budget"
+)
+
+
+@pytest.mark.parametrize("is_failed", [False, pytest.param(True, marks=UNSAVED_CERTIFICATE)])
+def test_gateway_whose_disk_refuses_writes_admits_added_members(is_failed):
+    names = ["handheld0", "handheld1"]
+    district = create_district(names, [*create_chain("handheld0", "gateway0", "handheld1")])
+
+    def save_changes(is_durable):
+        if is_failed:
+            raise StorageError("the disk is read-only")
+
+    membership = district.nodes["gateway0"].host.membership
+    membership.store, membership.roster.register.save_changes = membership.store or Mock(), save_changes
+    for node in map(district.start_member, names):
+        wait_for_proof(district, node, send_to_command(node), 300)
