@@ -204,6 +204,10 @@ class Boundary:
             return True  # The handheld asks again.
         return self._outbound.receive_radio_packet(packet, now_s)
 
+    def send_to_command(self, packet: Packet, now_s: float) -> None:
+        """Forward `packet` without whitelisting its source."""
+        self._router.dispatcher.send_packet(packet, now_s)
+
     def admits_member_packets(self, handheld: int) -> bool:
         attachments = self._attachments
         return attachments.get_entry(handheld) is not None or attachments.is_served_without_entry(handheld)

@@ -339,16 +339,34 @@ UNSAVED_CERTIFICATE = pytest.mark.xfail(
 )
 
 
+def create_district_with_failed_gateway_disk(is_failed=True):
+    """The gateway learns of the failure by storing the certificate of handheld0."""
+    district = create_district(["handheld0", "handheld1"], create_chain("handheld0", "gateway0", "handheld1"))
+    membership = district.nodes["gateway0"].host.membership
+    membership.store = membership.store or Mock()
+    membership.roster.register.save_changes = Mock(
+        side_effect=StorageError("read-only") if is_failed else None
+    )
+    first = district.start_member("handheld0")
+    wait_for_proof(district, first, send_to_command(first), 300)
+    return district
+
+
 @pytest.mark.parametrize("is_failed", [False, pytest.param(True, marks=UNSAVED_CERTIFICATE)])
 def test_gateway_whose_disk_refuses_writes_admits_added_members(is_failed):
-    names = ["handheld0", "handheld1"]
-    district = create_district(names, [*create_chain("handheld0", "gateway0", "handheld1")])
+    district = create_district_with_failed_gateway_disk(is_failed)
+    node = district.start_member("handheld1")
+    wait_for_proof(district, node, send_to_command(node), 300)
 
-    def save_changes(is_durable):
-        if is_failed:
-            raise StorageError("the disk is read-only")
 
-    membership = district.nodes["gateway0"].host.membership
-    membership.store, membership.roster.register.save_changes = membership.store or Mock(), save_changes
-    for node in map(district.start_member, names):
-        wait_for_proof(district, node, send_to_command(node), 300)
+@pytest.mark.parametrize("is_published", [False, True])
+def test_sos_of_a_published_member_passes_a_gateway_that_cannot_store_its_certificate(is_published):
+    district = create_district_with_failed_gateway_disk()
+    if is_published:
+        district.publish_changes()
+    node = district.start_member("handheld1")
+    call_node(node, SosService(node.node.messenger).send_alert, None)
+    district.simulation.advance_time(120)
+    assert district.get_roster("gateway0").find_member(node.address) is None
+    alerts = SosService(district.nodes["coordinator0"].node.messenger).list_alerts()
+    assert [alert.message.sender for alert in alerts] == [node.address] * is_published

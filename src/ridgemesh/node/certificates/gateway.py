@@ -79,6 +79,7 @@ class CertifiedGatewayNode(CertifiedRouterNode, GatewayNode):
             )
             self._send_verdict(address, verdict, False, packet.is_emergency, now_s)
         if self._is_unadmitted(packet.source):
+            self._forward_unverifiable_emergency(packet, now_s)
             return True
         has_entry = self.boundary.admits_member_packets
         addresses = () if roster.certificates.is_empty else sorted({packet.source, *listed})
@@ -87,6 +88,18 @@ class CertifiedGatewayNode(CertifiedRouterNode, GatewayNode):
         for member in filter(None, map(roster.get_member, filter(has_entry, arrivals))):
             self._hint_teammates(member, now_s)
         return is_accepted
+
+    def _forward_unverifiable_emergency(self, packet: Packet, now_s: float) -> None:
+        """Leave the check of the sender's certificate to the coordinators, if this disk cannot store it."""
+        is_for_command = (packet.kind, packet.destination) == (PacketKind.MESSAGE, COMMAND_ADDRESS)
+        if (
+            is_for_command
+            and packet.is_emergency
+            and not self.updater.can_store_certificates
+            and self.updater.roster.get_refusal(packet.source) is None
+            and self._admit_expired_packet(packet, now_s)
+        ):
+            self.boundary.send_to_command(packet, now_s)
 
     def _admit_expired_packet(self, packet: Packet, now_s: float) -> bool:
         """After an emergency, an expired guest can also confirm messages, forward and write to command."""

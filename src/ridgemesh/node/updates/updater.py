@@ -353,9 +353,14 @@ class MembershipUpdater:
         # The file may have been published at another node long ago.
         self._apply_grant(grant._replace(base_epoch=UNKNOWN_EPOCH), now_s)
 
+    @property
+    def can_store_certificates(self) -> bool:
+        """On a failed disk, a certificate would stay in a router's memory, beyond its state budget."""
+        return not (self._is_router and self._writer.error)
+
     def store_certificate(self, data: bytes, now_s: float) -> bool:
         """Return whether `data` is new. May raise `CertificateError`, or `StorageError` on a failed disk."""
-        if self._is_router and self._writer.error:  # It would stay in memory, beyond the state budget.
+        if not self.can_store_certificates:
             raise StorageError(f"cannot store a certificate: {self._writer.error}")
         is_new = self.roster.store_certificate(data)
         if is_new:
