@@ -13,7 +13,7 @@ Each file records one design decision: the problem, the options with their numbe
 | Routing | [radio-routing](radio-routing.md), [field-routing](field-routing.md), [routing-headroom](routing-headroom.md), [sequence-numbers](sequence-numbers.md), [peer-time](peer-time.md), [radio-replay-protection](radio-replay-protection.md) |
 | Modems and sites | [modems](modems.md), [modem-backlog](modem-backlog.md), [duty-cycle](duty-cycle.md), [tnc-encapsulation](tnc-encapsulation.md), [site-planning](site-planning.md) |
 | The gateway | [boundary-filter](boundary-filter.md), [object-memory](object-memory.md), [conditions-on-replies](conditions-on-replies.md), [overload-admission](overload-admission.md), [two-way-progress](two-way-progress.md), [evicted-copies](evicted-copies.md), [gateway-failover](gateway-failover.md), [handheld-paths](handheld-paths.md), [fault-recovery](fault-recovery.md) |
-| The backbone | [uplink-session](uplink-session.md), [hub-federation](hub-federation.md), [hub-at-scale](hub-at-scale.md), [member-tag-replay](member-tag-replay.md), [announce-pacing](announce-pacing.md), [announce-airtime](announce-airtime.md) |
+| The backbone | [uplink-session](uplink-session.md), [hub-federation](hub-federation.md), [frozen-hub](frozen-hub.md), [hub-at-scale](hub-at-scale.md), [member-tag-replay](member-tag-replay.md), [announce-pacing](announce-pacing.md), [announce-airtime](announce-airtime.md) |
 | Outsiders | [outsider-airtime](outsider-airtime.md), [outsider-replies](outsider-replies.md) |
 | Envelopes, proofs and storage | [member-envelope](member-envelope.md), [aggregate-proofs](aggregate-proofs.md), [shared-proofs](shared-proofs.md), [end-to-end-retries](end-to-end-retries.md), [order-and-clocks](order-and-clocks.md), [database-recovery](database-recovery.md) |
 | The incident | [command](command.md), [incident-log](incident-log.md), [command-log](command-log.md), [command-cost](command-cost.md), [incident-record](incident-record.md), [sos](sos.md), [versioned-records](versioned-records.md), [notices](notices.md), [field-work](field-work.md), [group-broadcast](group-broadcast.md), [large-groups](large-groups.md), [command-regressions](command-regressions.md) |

@@ -57,6 +57,6 @@ The *dense* variant has at least two gateways, the same events in half the time,
 
 At 9e7f65e1, 168 runs on one frequency and 68 in cells all passed.
 
-- **The violation is open** (seed 34173, in cells). The path's owner offered an outsider's reply to a gateway that was paused for 200 s, and had no copy left when that one resumed 116 s later.
+- **The violation** (seed 34173, in cells) was [fixed later](bugs/reply-in-a-paused-socket.md). The path's owner offered an outsider's reply to a gateway that was paused for 200 s, and had no copy left when that one resumed 116 s later.
   The gateway challenged the stale packet, and got no answer. The checker excuses this for a member's reply, and for any reply after 120 s, but not here. Neither it nor the gateway was changed.
 - **The five late seeds** all have a chain of five relays. The first three followed a long crash in the trunk, at 07dd2a96. In the one traced, the branch stayed in contention without a root. The other two have 20% loss, and are a known issue.

@@ -102,3 +102,8 @@ An RNode that was saved in TNC mode restarts with its radio on and its saved set
 An RNode can hold frames for over the 60 s that the duty cycle's limit assumes, so the node also gives the limit to its firmware. A reconnection can clear the firmware's history, so the node lowers that limit by the lost airtime, which ages out over an hour.
 
 The models omit MeshCore's AGC reset, every 32 s on an idle modem, and the 4 s after its set-up in which an SX127x receives nothing.
+
+## An RNode's channel report as the end of a frame
+
+On ESP32 and nRF52 boards, the firmware sends report `25` after each burst, which might replace the estimate of a frame's end. It was not tried.
+No board was available to show when else that report comes, and a false end would let the node overfill the modem's queue. The driver reads only its airtime.
