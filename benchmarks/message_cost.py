@@ -62,7 +62,7 @@ def main(directory, coordinator_count):
         database_directory = Path(stack.enter_context(TemporaryDirectory(dir=directory)))
         for replacement in (
             patch(
-                "ridgemesh.testbed.sim.host._create_database",
+                "ridgemesh.testbed.sim.host.create_memory_database",
                 lambda: open_database(database_directory / f"{next(indexes)}.db"),
             ),
             patch("ridgemesh.testbed.sim.scheduler.enable_result_caches", nullcontext),

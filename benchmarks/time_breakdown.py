@@ -4,6 +4,7 @@ journal/where-the-time-goes.md has the results. Exits 1 if a promise is broken.
 """
 
 import json
+import math
 import os
 import sys
 import time
@@ -21,6 +22,8 @@ from ridgemesh.testbed.scenario.generator import GeneratorOptions, generate_scen
 from ridgemesh.testbed.scenario.model import parse_scenario
 from ridgemesh.testbed.sim.branches import simulate_branches
 
+EMERGENCY_LIMIT_S = 60
+
 
 def finish_run(simulator):
     report = simulator.run_scenario() | {"branch_cpu_s": round(time.process_time())}
@@ -34,6 +37,13 @@ def print_seed(seed, report):
         times_s = report["radio_time_s"].get(name, {})
         shares = {key: time_s / sum(times_s.values()) for key, time_s in times_s.items()}
         click.echo(f"    busiest {role}, {name}: {format_shares(shares)}")
+
+
+def print_emergencies(paths):
+    records = [path.record for path in paths if path.record.event.is_emergency]
+    times_s = [(record.delivered_at_s or math.inf) - record.event.at_s for record in records]
+    slow_times = ", ".join(f"{time_s:.0f}" for time_s in sorted(times_s) if time_s > EMERGENCY_LIMIT_S)
+    click.echo(f"  {len(records)} emergencies and SOS; over {EMERGENCY_LIMIT_S} s: {slow_times or 'none'}")
 
 
 @click.command(help=__doc__)
@@ -56,7 +66,9 @@ def main(seeds, loads, job_count, json_file, **options):
         click.echo(f"{load} messages/h")
         for seed in seeds:
             print_seed(seed, runs[load, seed][0])
-        breakdown = summarize_paths([path for seed in seeds for path in runs[load, seed][1]])
+        paths = [path for seed in seeds for path in runs[load, seed][1]]
+        print_emergencies(paths)
+        breakdown = summarize_paths(paths)
         for heading, text in format_breakdown(breakdown).items():
             click.echo(f"  {heading:26}" + text.replace("\n", "\n" + " " * 28))
         summaries[load] = {"breakdown": breakdown, "reports": {seed: runs[load, seed][0] for seed in seeds}}
