@@ -51,8 +51,8 @@ def _encode_batches(records: Sequence[Record]) -> list[bytes]:
 
 def _parse_records(data: bytes) -> list[Record]:
     records = list(map(Record._make, _RECORD.iter_unpack(data)))
-    if any(record.kind > EntryKind.LINK for record in records):
-        raise MalformedPacketError("peer record has an invalid kind")
+    if (kind := max((record.kind for record in records), default=0)) > EntryKind.LINK:
+        raise MalformedPacketError(f"peer record has the invalid {kind=}")
     # A damaged flash header sets a peer's tick count back, which lengthens its lifetimes.
     return [r._replace(lifetime_ticks=min(r.lifetime_ticks, LOCAL_LIFETIME_TICKS)) for r in records]
 
