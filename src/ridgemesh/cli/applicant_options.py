@@ -8,7 +8,7 @@ import click
 
 from ridgemesh.node.files import read_text_file
 from ridgemesh.provisioning.cards import CARD_PREFIX, parse_card
-from ridgemesh.provisioning.district import PendingMember
+from ridgemesh.provisioning.members import PendingMember
 from ridgemesh.provisioning.spreadsheet import read_spreadsheet
 
 HOUR_RANGE = click.IntRange(1, 366 * 24)

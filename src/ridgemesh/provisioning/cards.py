@@ -12,7 +12,7 @@ from ridgemesh.crypto.bls import BLS_PUBLIC_KEY_BYTES, BlsKey, is_valid_public_k
 from ridgemesh.crypto.identity import Identity, verify_signature
 from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES, create_member
 from ridgemesh.crypto.roster_changes import encode_addition, parse_addition
-from ridgemesh.provisioning.district import PendingMember
+from ridgemesh.provisioning.members import PendingMember
 from ridgemesh.provisioning.spreadsheet import RosterRow, create_row
 
 # Upper case and base32 fit a QR code's alphanumeric mode. The final period delimits a card inside other text.

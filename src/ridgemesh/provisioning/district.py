@@ -1,10 +1,8 @@
 """A district directory: the authority's key and roster, the node directories, and the update file."""
 
 import os
-import re
 import shutil
 import time
-import unicodedata
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from copy import copy
@@ -12,8 +10,6 @@ from functools import cached_property
 from importlib.resources import files
 from pathlib import Path
 from random import SystemRandom
-from typing import NamedTuple
-from unicodedata import category
 
 from ridgemesh.core.errors import InputError, MalformedPacketError
 from ridgemesh.crypto.address_blocks import AUTHORITY_COPY_COUNT
@@ -24,7 +20,7 @@ from ridgemesh.crypto.certified_roster import CertifiedRoster
 from ridgemesh.crypto.identity import Identity, generate_identity
 from ridgemesh.crypto.key_chain import derive_district_key, derive_group_secret
 from ridgemesh.crypto.register import Register
-from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES, Member, ProofKey, Role, Roster, create_member
+from ridgemesh.crypto.roster import MEMBER_ENDPOINT_ROLES, Member, Role, Roster
 from ridgemesh.crypto.roster_changes import (
     KEY_REPLACEMENT,
     encode_proof_key,
@@ -50,16 +46,22 @@ from ridgemesh.node.files import (
 )
 from ridgemesh.node.key_files import format_key, read_key_file
 from ridgemesh.node.layout import NodeLayout
-from ridgemesh.node.names import normalize_name, resolve_address
+from ridgemesh.node.names import resolve_address
 from ridgemesh.node.register_file import SNAPSHOT_BYTES_MAX, read_register, read_snapshot
 from ridgemesh.provisioning.airtime import check_duty_cycle
 from ridgemesh.provisioning.console_certificates import ConsoleAuthority
 from ridgemesh.provisioning.issuer import Issuer
+from ridgemesh.provisioning.members import (
+    PendingMember,
+    check_guest_roles,
+    collect_proof_keys,
+    create_members,
+    format_directory_name,
+)
 from ridgemesh.provisioning.merge import MergeResult, is_included, merge_rosters
 from ridgemesh.provisioning.recipients import check_report_recipient
 from ridgemesh.provisioning.spreadsheet import RosterRow
 from ridgemesh.provisioning.update_file import encode_district_update, encode_serial_update
-from ridgemesh.radio.wire.addresses import get_address_rank
 
 _UNIT_NAMES = ("ridgemesh@.service", "ridgemesh-hub.service")
 _KEY_KIND = "authority-private"
@@ -88,96 +90,11 @@ class DistrictLayout:
         self.additions_directory = directory / ".additions"
 
 
-class PendingMember(NamedTuple):
-    """A future member. Without a `public_key`, it gets a new key and a node directory."""
-
-    row: RosterRow
-    public_key: bytes | None = None
-    proof_key: bytes = b""  # The BLS public key on the card of a handheld or coordinator.
-
-
 def read_copy_index(layout: DistrictLayout) -> int:
     text = read_text_file(layout.copy_index).strip() if layout.copy_index.exists() else "0"
     if text not in map(str, range(AUTHORITY_COPY_COUNT)):
         raise InputError(f"{layout.copy_index} has {text!r:.20}, expected 0 to {AUTHORITY_COPY_COUNT - 1}")
     return int(text)
-
-
-def check_guest_roles(pending_members: Sequence[PendingMember]) -> None:
-    if names := [item.row.call_sign for item in pending_members if item.row.role is not Role.HANDHELD]:
-        raise InputError(f"only a handheld can be a guest, but not {', '.join(map(repr, names))}")
-
-
-def _collect_proof_keys(
-    members: Sequence[Member], pending_members: Sequence[PendingMember], identities: dict[Member, Identity]
-) -> list[ProofKey]:
-    """Return the proof keys of the endpoints in `members` that have a card or a new identity."""
-    keys = {
-        pending_member.public_key: pending_member.proof_key
-        for pending_member in pending_members
-        if pending_member.proof_key
-    }
-    endpoints = [member for member in members if member.role in MEMBER_ENDPOINT_ROLES]
-    keys |= {m.public_key: BlsKey(identities[m]).public_key for m in endpoints if m in identities}
-    return [ProofKey(m.short_address, keys[m.public_key]) for m in endpoints if m.public_key in keys]
-
-
-def _normalize_team(team: str) -> str:
-    """Return `normalize_name(team)`, or "" if that has only spaces and Unicode dashes."""
-    name = normalize_name(team)
-    is_blank = all(character in " \N{MINUS SIGN}" or category(character) == "Pd" for character in name)
-    return "" if is_blank else name
-
-
-def _check_existing_member(member: Member, row: RosterRow, card_key: bytes | None) -> None:
-    """A member's own card, which only supplies its proof key, may omit the team."""
-    if card_key not in (None, member.public_key):
-        raise InputError(
-            f"{member.call_sign!r} is already a member with another key; use another call sign or, if that "
-            "device is lost, revoke it first, which is permanent"
-        )
-    is_same_team = _normalize_team(row.team) == _normalize_team(member.team) or (card_key and not row.team)
-    if row.role is not member.role or not is_same_team:
-        raise InputError(
-            f"{member.call_sign!r} is already a member with the role {member.role.name.lower()} and the team "
-            f"{member.team!r}; repeat those or use another call sign"
-        )
-
-
-def create_members(
-    roster: Roster, pending_members: Sequence[PendingMember]
-) -> tuple[list[Member], dict[Member, Identity]]:
-    """Return those of `pending_members` that `roster` lacks, and new identities for those without a card."""
-    active = {normalize_name(m.call_sign): m for m in roster if not m.is_revoked}
-    # A cell such as "-" is normalized to "", and is no team.
-    teams = {_normalize_team(member.team): member.team for member in active.values()} | {"": ""}
-    public_keys = {member.public_key for member in roster}
-    members: list[Member] = []
-    identities = {}
-    for row, card_key, _ in sorted(
-        pending_members, key=lambda pending_member: get_address_rank(pending_member.row.role)
-    ):
-        team = teams.setdefault(_normalize_team(row.team), row.team)
-        if existing := active.get(normalize_name(row.call_sign)):
-            _check_existing_member(existing, row._replace(team=team), card_key)
-            continue
-        if card_key in public_keys:
-            raise InputError(f"the key of {row.call_sign!r} is in use or revoked; create a new key and card")
-        identity = generate_identity(SystemRandom())
-        short_address = len(roster) + len(members) + 1
-        member = create_member(short_address, card_key or identity.public_key, row.role, row.call_sign, team)
-        members.append(member)
-        active[normalize_name(row.call_sign)] = member
-        public_keys.add(member.public_key)
-        if card_key is None:
-            identities[member] = identity
-    return members, identities
-
-
-def format_directory_name(member: Member) -> str:
-    """Return a name that is also a valid systemd instance name."""
-    ascii_name = unicodedata.normalize("NFKD", member.call_sign.casefold()).encode("ascii", "ignore").decode()
-    return "-".join(re.findall("[a-z0-9]+", ascii_name)) or member.role.name.lower()
 
 
 class District:
@@ -198,7 +115,7 @@ class District:
 
     def add_founders(self, pending_members: Sequence[PendingMember]) -> None:
         members, identities = create_members(self.roster, pending_members)
-        proof_keys = _collect_proof_keys(members, pending_members, identities)
+        proof_keys = collect_proof_keys(members, pending_members, identities)
         with convert_malformed_errors():
             self.roster.replace_founding(sign_roster(self._authority, 1, members, proof_keys))
         self._commit_members(members, identities)
@@ -235,7 +152,7 @@ class District:
         if self.roster.statements.current:
             return
         founding = copy(self.roster.founding)
-        for key in _collect_proof_keys(list(founding), pending_members, {}):
+        for key in collect_proof_keys(list(founding), pending_members, {}):
             if founding.can_add_proof_key(key.short_address):
                 sign_change(founding, self._authority, encode_proof_key(key))
         sign_command_key(founding, self._authority)

@@ -40,14 +40,14 @@ from ridgemesh.node.layout import NodeLayout
 from ridgemesh.node.names import resolve_address
 from ridgemesh.node.register_file import read_snapshot
 from ridgemesh.node.updates.admission import format_expiry
-from ridgemesh.provisioning.district import (
+from ridgemesh.provisioning.district import convert_malformed_errors
+from ridgemesh.provisioning.issuer import list_free_addresses, sign_successor
+from ridgemesh.provisioning.members import (
     PendingMember,
     check_guest_roles,
-    convert_malformed_errors,
     create_members,
     format_directory_name,
 )
-from ridgemesh.provisioning.issuer import list_free_addresses, sign_successor
 from ridgemesh.provisioning.update_file import encode_update_file
 
 UPDATE_FILE_NAME = "guests.update"
