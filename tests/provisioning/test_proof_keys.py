@@ -69,7 +69,7 @@ def test_provisioned_added_and_joining_endpoints_have_listed_keys(nodes_director
 def test_card_of_an_existing_coordinator_upgrades_a_roster_of_format_1():
     with run_hub() as hub_address:
         with (
-            patch("ridgemesh.provisioning.district._collect_proof_keys", return_value=[]),
+            patch("ridgemesh.provisioning.district.collect_proof_keys", return_value=[]),
             omit_command_key(),
         ):
             run_line(f"provision roster.csv d --hub {hub_address}")
