@@ -5,8 +5,10 @@ import re
 import subprocess
 import sys
 from collections import Counter
+from functools import cache
 from graphlib import TopologicalSorter
 from pathlib import Path
+from pkgutil import resolve_name
 
 import pytest
 from support.processes import provision_member
@@ -17,17 +19,22 @@ PACKAGES = re.findall(r"^\| `(\w+)` \|", (REPOSITORY / "docs/internals/architect
 IO_MODULES = {"asyncio", "secrets", "select", "socket", "subprocess", "threading", "time"}
 
 
-def list_imports(package):
-    """Return the path and the parts of the dotted name of every import in `package`, lazy ones included."""
+@cache
+def read_imports(path):
+    """Return the parts of the dotted name of every import in the file `path`, lazy ones included."""
     imports = []
-    for path in (SOURCE_DIRECTORY / package).rglob("*.py"):
-        for statement in ast.walk(ast.parse(path.read_bytes())):
-            if isinstance(statement, ast.Import):
-                imports += [(path, alias.name.split(".")) for alias in statement.names]
-            elif isinstance(statement, ast.ImportFrom):
-                assert statement.level == 0, f"{path} has a relative import"
-                imports += [(path, [*statement.module.split("."), alias.name]) for alias in statement.names]
+    for statement in ast.walk(ast.parse(path.read_bytes())):
+        if isinstance(statement, ast.Import):
+            imports += [alias.name.split(".") for alias in statement.names]
+        elif isinstance(statement, ast.ImportFrom):
+            assert statement.level == 0, f"{path} has a relative import"
+            imports += [[*statement.module.split("."), alias.name] for alias in statement.names]
     return imports
+
+
+def list_imports(package):
+    paths = (SOURCE_DIRECTORY / package).rglob("*.py")
+    return [(path, parts) for path in paths for parts in read_imports(path)]
 
 
 def test_architecture_page_lists_every_package():
@@ -98,3 +105,10 @@ def test_public_class_names_are_unique():
     counts = Counter(name for source in sources for name in re.findall(r"^class ([A-Z]\w*)", source, re.M))
     assert counts["Link"] == 1
     assert [name for name, count in counts.items() if count > 1] == []
+
+
+def test_names_that_benchmarks_and_scripts_import_or_patch_exist():
+    for path in *REPOSITORY.glob("benchmarks/**/*.py"), *REPOSITORY.glob("scripts/*.py"):
+        names = [".".join(parts) for parts in read_imports(path) if parts[0] == "ridgemesh"]
+        for name in names + re.findall(r'patch\(\s*"(ridgemesh\.[\w.]+)"', path.read_text()):
+            resolve_name(name)
