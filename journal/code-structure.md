@@ -125,6 +125,31 @@ The largest library module, that of `cryptography`, takes 1.4 MB, and no other t
 
 Even together they would not bring an endpoint to 20 MB, so the target is still missed on gateways and endpoints.
 
+## Time of the quick tests
+
+`pytest -n 2` ran pinned to two cores, once at each commit, on a busy machine.
+
+| Commit | Change | Passed | Wall time, s | CPU time, s |
+| --- | --- | --- | --- | --- |
+| 09668550 | | 3,932 | 402 | 686 |
+| 1867487e | Node processes load compiled modules, and simulated nodes copy an empty database instead of migrating one | 3,956 | 386 | 652 |
+| 0f2c1a8e | Cases of 2 to 8 s, further seeds and the validation of the field cases are `slow` | 3,896 | 308 | 524 |
+
+Most of the gain therefore comes from moving about 110 s of tests to the slow set. No assertion changed. The remaining costs are spread widely.
+In a profile of the node tests, the measurement of routers' memory took 14%. It stays, because the check of P3 needs it.
+About ten daemon tests wait 4 to 5 s each without using the CPU.
+
+## Cleanup after 09668550
+
+- `tests/` mirrors `src/ridgemesh/`. The moves changed no case.
+- The row codec left `messaging/store/messages.py`, proofs left `incident/log.py`, and the creation of members left `provisioning/district.py`.
+  `Outbox` and `MembershipUpdater` are single classes of about 600 lines, and were not split.
+- A scan for six similar lines found 161 pairs. Nearly all are imports, migrations, decorators or the C++ models of rejected designs. Four constants had copies.
+- A scan for names without a reader found two unused definitions in the product, and a reading of all project-independent loops found no replacement by a library.
+- The product did not shrink. It has about 88,000 lines of Python, and had 59,000 at d6b62f8c. `incident/` grew from 5,020 lines to 8,200, of which the new search tools have 1,700.
+- The code for earlier releases that remains reads their stored data, or serves `district downgrade`.
+- A renamed function broke two benchmarks, and no test noticed. `tests/test_layers.py` now resolves the names that benchmarks import or patch.
+
 ## Still open
 
 - `radio/` has one access mode instead of three, but still about 300 numeric constants.
