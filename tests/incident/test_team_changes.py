@@ -234,6 +234,26 @@ def test_concurrent_orders_are_shown_as_concurrent_until_a_coordinator_settles_t
     ] * 3
 
 
+def assign_concurrent_teams_with_a_slow_clock():
+    rig = TeamRig(night_clock_error_s=-300)
+    rig.save_team(rig.day, "North", [rig.charlie], "North gully")
+    rig.save_team(rig.night, "South", [rig.charlie], "South gully")
+    exchange_logs(rig.day, rig.night)
+    return rig
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only wall clocks rank concurrent changes")
+def test_later_concurrent_change_from_a_slow_clock_is_in_force():
+    assert get_text(assign_concurrent_teams_with_a_slow_clock().charlie) == "South gully"
+
+
+def test_concurrent_change_from_a_slow_clock_prevails_when_repeated():
+    rig = assign_concurrent_teams_with_a_slow_clock()
+    rig.save_team(rig.night, "South", [rig.charlie], "South gully")
+    exchange_logs(rig.day, rig.night)
+    assert {get_text(rig.charlie, node) for node in (rig.day, rig.night, rig.charlie)} == {"South gully"}
+
+
 def test_countermand_prevails_with_a_slow_clock_and_if_it_arrives_first():
     rig = TeamRig(night_clock_error_s=-86_400)
     rig.day.has_route = False
