@@ -128,8 +128,9 @@ def test_equal_and_missing_names_become_distinct_and_a_crossed_outline_keeps_bot
         (encode_kml_line("7.83 46.55 7.84 46.56"), "'7.83' is not LONGITUDE,LATITUDE"),
         (encode_kml_line(""), "'Line': it has no coordinates"),
         (create_archive(bytes(9 * 2**20), [("layer.kml", b" " * 9 * 2**20 + KML)]), "exceeds"),
+        (json.dumps({"features": [{"attributes": {}, "geometry": {"rings": [SQUARE]}}]}).encode(), "Esri"),
     ],
-    ids=range(16),
+    ids=range(17),
 )
 def test_invalid_file_gets_an_error_that_names_the_cause(data, expected_error):
     with pytest.raises(InputError, match=expected_error):
@@ -167,3 +168,11 @@ def test_archive_gives_the_shapes_of_every_kml_file():
 )
 def test_shape_has_the_name_that_its_author_saw(fields, expected_name):
     assert parse_shape_file(encode_kml_line("7.8,46.5 7.9,46.5", fields)).shapes[0].name == expected_name
+
+
+@pytest.mark.parametrize("width_m", [30, 30.0, "30"], ids=repr)
+def test_attributes_may_have_another_type_or_letter_case(width_m):
+    geometry = {"type": "LineString", "coordinates": SQUARE[:2]}
+    feature = {"properties": {"KIND": "Reference", "width_m": width_m}, "geometry": geometry}
+    (shape,) = parse_shape_file(json.dumps(feature).encode()).shapes
+    assert (shape.kind, shape.width_m) == ("reference", 30)

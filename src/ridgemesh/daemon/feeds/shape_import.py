@@ -34,6 +34,7 @@ from ridgemesh.incident.search.shapes import (
 _RECORDED_CLASSES = "AppTrack", "LiveTrack"  # CalTopo's.
 _LAST_SEEN_PATTERN = re.compile(r"\b(IPP|LKP|PLS)\b|(?i:\blast[ -](seen|known)\b)")
 _KML_NAME_PATTERN = re.compile(r"(?!__MACOSX/).*\.kml", re.IGNORECASE)  # macOS adds metadata of each file.
+_WIDTH_PATTERN = re.compile(r"([1-9][0-9]{0,5})(\.0*)?")  # A GIS may store an integer as a real or a text.
 _TAG_PATTERN = re.compile(r"</?[a-zA-Z!][^<>]*>")
 _HAZARD_PATTERN = re.compile(r"\b(hazard|danger)", re.IGNORECASE)
 
@@ -93,16 +94,16 @@ def _create_shape(feature: _Feature) -> Shape:
     text = "" if feature.name is None else str(feature.name)
     name = _clean_text(text)[:NAME_LENGTH_MAX].strip()
     name = name or f"Unnamed {sha256(encode_geometry(geometry)).hexdigest()[:4]}"
-    is_width = isinstance(feature.width_m, int) and 0 < feature.width_m <= WIDTH_M_MAX
-    width_m = int(str(feature.width_m)) if is_width and feature.width_m is not True else WIDTH_M_DEFAULT
+    width = _WIDTH_PATTERN.fullmatch(str(feature.width_m))
+    width_m = int(width[1]) if width and int(width[1]) <= WIDTH_M_MAX else WIDTH_M_DEFAULT
     note = _clean_text(feature.note.partition(TEAM_LINE_PREFIX)[0]) if isinstance(feature.note, str) else ""
     note = note if len(note) <= NOTE_LENGTH_MAX else note[: NOTE_LENGTH_MAX - 1] + "…"
     return Shape(name, _select_kind(feature, text, geometry), geometry, width_m=width_m, note=note)
 
 
 def _select_kind(feature: _Feature, name: str, geometry: Geometry) -> ShapeKind:
-    if feature.kind in list(ShapeKind):
-        return ShapeKind(str(feature.kind))
+    if (kind := str(feature.kind).lower()) in list(ShapeKind):
+        return ShapeKind(kind)
     if _HAZARD_PATTERN.search(f"{name} {feature.kind}"):
         return ShapeKind.HAZARD
     if geometry.dimension is not Dimension.POINT:
@@ -150,6 +151,8 @@ def _generate_geojson_features(document: Any) -> Iterator[_Feature]:
                 yield from _generate_geojson_features(item)
         case {"geometry": None}:  # A folder or an operational period.
             pass
+        case {"attributes": _, "geometry": {"rings": _} | {"paths": _} | {"x": _}}:
+            raise ValueError("it is Esri JSON; export the layer as GeoJSON")
         case {"geometry": geometry}:
             properties = document["properties"] if isinstance(document.get("properties"), dict) else {}
             values = {key.lower(): value for key, value in properties.items() if value not in (None, "")}
