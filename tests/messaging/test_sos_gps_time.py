@@ -30,3 +30,19 @@ def test_slow_clock_does_not_age_the_fix_of_an_sos(delay_s):
     service.cancel_alert(notice_id, network.now_s)
     network.advance_time(30)
     assert SosService(recipient.messenger).get_alert(notice_id).state == "cancelled"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the time of a 2D fix confirms no clock")
+def test_slow_clock_does_not_age_an_sos_before_the_first_3d_fix():
+    network = MemberNetwork(2)
+    sender, recipient = network.endpoints
+    sender.clock_error_s = -7200
+    sender.reboot_host()
+    sender.send_message(recipient, Location(46, 7), fix_time_s=network.get_utc_s(), is_fix_current=True)
+    network.advance_time(185)
+    fix_time_s = network.get_utc_s()
+    position = Position(sender.identity.address, Location(47, 7), sender.get_utc_s())
+    SosService(sender.messenger).send_alert(position, network.now_s, recipients=[recipient.identity.address])
+    network.advance_time(30)
+    (newest,) = list_newest_positions(recipient.store)
+    assert (newest.location.lat, newest.fixed_at_s) == (47, fix_time_s)
