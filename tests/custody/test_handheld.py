@@ -6,6 +6,7 @@ from random import Random
 import pytest
 from support.canyon import (
     create_canyon,
+    create_clique,
     create_node_without_custody,
     create_team,
     get_custody,
@@ -333,3 +334,51 @@ def test_sos_at_a_boot_leaves_time_for_the_search_for_a_cell():
     simulation.restart_node(handheld)
     wait_for_delivery(simulation, handheld, submit_message(simulation, handheld, "sos"))
     assert list_peer_frames(simulation) == []
+
+
+def create_cell_canyon(seed, extra_links):
+    options = {"radio": {"frequency_count": 8}, "given_plan": True, "startup_s": 900}
+    return create_canyon(seed=seed, extra_links=extra_links, **options)
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("seed", [1, 2, 3])
+def test_one_visit_takes_the_bundles_of_several_handhelds(seed):
+    names = [f"handheld{index}" for index in range(5)]
+    simulation = create_cell_canyon(seed, create_clique(*names)[1:])
+    start_s = simulation.scheduler.now_s
+    messages = [
+        (handheld, submit_message(simulation, handheld, to="command", text=f"Segment {index} clear"))
+        for handheld in simulation.handhelds[1:]
+        for index in range(2)
+    ]
+    for handheld, message_id in messages:
+        wait_for_delivery(simulation, handheld, message_id, start_s + 240 - simulation.scheduler.now_s)
+    rim_frames = [packets for _, name, _, packets in list_peer_frames(simulation) if name == "handheld0"]
+    assert max(map(len, rim_frames)) >= 3
+    simulation.assert_promises_kept()
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("chain_length", [1, 2])
+def test_longest_bundles_pass_during_visits(chain_length):
+    simulation = create_canyon(chain_length, radio={"frequency_count": 8}, given_plan=True, startup_s=900)
+    hidden, coordinator, text = simulation.handhelds[-1], simulation.coordinators[0], Random(1).randbytes(220)
+    wait_for_delivery(
+        simulation, hidden, submit_message(simulation, hidden, to="command", text=text.hex()), 240
+    )
+    wait_for_delivery(simulation, coordinator, coordinator.send_text(hidden.address, text.hex()), 240)
+    simulation.assert_promises_kept()
+
+
+@pytest.mark.slow
+@pytest.mark.parametrize("seed", range(1, 7))
+def test_carrier_that_has_just_left_its_cell_takes_an_sos(seed):
+    simulation = create_cell_canyon(seed, ())
+    carrier, hidden = simulation.handhelds
+    move_node(simulation, hidden)
+    simulation.advance_time(1000)
+    submit_message(simulation, hidden, "sos")
+    simulation.advance_time(300)
+    move_node(simulation, carrier, hidden)
+    simulation.wait_until(lambda: carrier.get_node_status()["custody"]["held"], 70)

@@ -22,7 +22,7 @@ from ridgemesh.custody.wire import (
     Reach,
     encode_reaches,
 )
-from ridgemesh.radio.access.cells.side_channel import SEARCH_PRIORITY_S
+from ridgemesh.radio.access.cells.side_channel import SEARCH_PRIORITY_S, compute_probe_duration_s
 from ridgemesh.radio.clock import compute_time_scale
 
 PROBE_AIRTIME_SHARE = 0.05  # Of the channel, for the probes of all handhelds in range together.
@@ -39,6 +39,7 @@ _FIRST_IDLE_PROBE_S = 30.0
 _SEARCH_REQUEST_INTERVAL_S, _SEARCH_STEP_S = 10.0, 11.0  # The latter is for each frequency.
 # By the hop count of the handheld that offers. The better route answers first, and silences the others.
 _OFFER_DELAY_RANGES_S = (0.3, 4.0), (3.0, 7.0), (4.0, 12.0), (4.0, 12.0)
+_SIDE_OFFER_DELAY_SHARE = 0.35  # A prober listens only after its last frequency, and soon searches again.
 _SMALL_CROWD_COUNT = 8  # In a larger one, a source soon hears enough carriers without their offers.
 _RELAYED_OFFER_COUNT = 4  # Of the handhelds that have only an upstream, about this many answer a probe.
 _OFFER_COUNT = 2  # After this many other offers of a route as good, a handheld omits its own.
@@ -93,6 +94,7 @@ class PeerDiscovery:
         self._random = random
         duty_share = min(parameters.duty_cycle_percent / 10, 1)
         self._probe_spacing_s = parameters.get_airtime_s(_PROBE_BYTES) / (PROBE_AIRTIME_SHARE * duty_share)
+        self._probe_duration_s = compute_probe_duration_s(parameters) / compute_time_scale(parameters)
         self._dependents: OrderedDict[int, _Dependent] = OrderedDict()
         self._unreported: set[int] = set()
         self._report_due_s = math.inf
@@ -194,6 +196,8 @@ class PeerDiscovery:
             links.schedule_offer(prober, probe, 0, math.inf, now_s)
         elif is_upstream or (is_carrier and crowd_count <= _SMALL_CROWD_COUNT):
             delay_s = self._random.uniform(*_OFFER_DELAY_RANGES_S[links.hop_count])
+            if self._radio.has_side_channel:
+                delay_s = self._probe_duration_s + _SIDE_OFFER_DELAY_SHARE * delay_s
             rival_count_max = _OFFER_COUNT if is_upstream and not is_urgent else _SMALL_CROWD_COUNT
             links.schedule_offer(prober, probe, delay_s, rival_count_max, now_s)
 
@@ -256,7 +260,7 @@ class PeerDiscovery:
         due_s = self._report_due_s if upstreams else math.inf
         for upstream in upstreams:
             upstream_due_s = max(upstream.registered_s + REGISTRATION_INTERVAL_S, upstream.get_ready_s(now_s))
-            if now_s >= upstream_due_s and links.can_send(False, now_s):
+            if now_s >= upstream_due_s and links.can_request(upstream, REGISTRATION_KEY, False, now_s):
                 packet = PeerPacket(
                     PeerType.REGISTER, upstream.address, 0, encode_reaches(self._take_unreported(now_s))
                 )
@@ -291,7 +295,8 @@ class PeerDiscovery:
         is_urgent = has_upstream or (demand.has_own_emergency and self._probe_count < _URGENT_PROBE_COUNT)
         links.send_probe(
             PeerFlag.NEEDS_CARRIERS * (demand.needs_detour if has_upstream else demand.needs_carriers)
-            | PeerFlag.IS_URGENT * is_urgent,
+            | PeerFlag.IS_URGENT * is_urgent
+            | PeerFlag.HAS_EMERGENCY * (demand.has_emergency and self._radio.has_side_channel),
             now_s,
         )
         self._probed_s, self._probe_count, self._probe_jitter = now_s, self._probe_count + 1, 0.0

@@ -33,6 +33,7 @@ from ridgemesh.custody.wire import (
     parse_custody_payload,
     parse_peer_packet,
 )
+from ridgemesh.radio.access.cells.side_channel import compute_probe_duration_s
 
 COPY_AIRTIME_SHARE = 0.15  # Of the channel, for the routine copies of all handhelds in range together.
 
@@ -42,6 +43,7 @@ _RECEIPT_DELAY_S = 40.0  # A message that has been passed on by then needs no re
 _DETOUR_ATTEMPT_COUNT = 3
 _LOW_DUTY_COPY_COUNT, _LOW_DUTY_RECEIPT_TIMEOUT_S = 2, 180.0
 _RECEIPT_TIMEOUT_S, _EMERGENCY_RECEIPT_TIMEOUT_S = 75.0, 20.0
+_CELL_RECEIPT_TIMEOUT_S = 110.0  # A busy tree takes over 75 s for a bundle and its proof.
 # From a handover until a message that is still unproven is handed over again.
 _RETRY_GROWTH = 1.5
 _RETRY_INTERVAL_S, _EMERGENCY_RETRY_INTERVAL_S = 150.0, 40.0
@@ -50,6 +52,8 @@ _WAITING_INTERVAL_S = 1800.0  # The same after a gateway has taken it. That gate
 _DUPLICATE_AGE_S = 30.0  # A bundle that returns so soon after its handover follows a lost receipt.
 _PROBED_ATTEMPT_COUNT = 5  # After this many handovers, the recipient is probably off.
 _RECEIPT_BYTES = 30
+_LISTENING_S = 2.5  # After a probe, its sender is certain to be on its side frequency for this long.
+_LISTENING_TIMEOUT_S = 90.0  # If no carrier is heard for this long, a copy is sent regardless.
 _NEWCOMER_DELAY_S = 300.0  # By then, each handheld that was in range from the start has been heard.
 _STATE_INTERVAL_S, _BUSY_INTERVAL_S, _IDLE_INTERVAL_S = 2.0, 1.0, 30.0
 
@@ -82,6 +86,7 @@ class HandheldCustody:
         self._handover_times_s: OrderedDict[bytes, float] = OrderedDict()  # By key.
         self._copy_allowed_s = self._state_due_s = self._proven_s = -math.inf
         self._pending_count = 0
+        self._probe_duration_s = compute_probe_duration_s(parameters)
         for entry in self.store.list_entries():
             if entry.status == CustodyStatus.WAITING:  # A gateway that has its proof sends that first.
                 entry.due_s = self.store.get_time_s(now_s) + _RETRY_INTERVAL_S
@@ -168,8 +173,11 @@ class HandheldCustody:
         links, discovery = self._links, self._discovery
         neighbor = links.receive_packet(sender, packet, now_s)
         is_addressed = packet.target == self._address
-        if is_addressed or not packet.target or packet.hop_count < links.hop_count:
+        is_carrier_listening = self._radio.has_side_channel and links.hop_count == NO_ROUTE
+        if is_addressed or not packet.target or packet.hop_count < links.hop_count or is_carrier_listening:
             self.timer_s = now_s
+        if is_carrier_listening and packet.peer_type is PeerType.PROBE:
+            self._copy_allowed_s = max(self._copy_allowed_s, now_s + self._probe_duration_s)
         if neighbor:
             self._receive_current_packet(neighbor, packet, now_s)
         elif _is_request(packet) and (is_addressed or not packet.target):
@@ -188,8 +196,7 @@ class HandheldCustody:
         self._discovery.update_state(now_s)
         match packet.peer_type:
             case PeerType.OFFER:
-                if links.request and links.request.target == sender:
-                    links.finish_request()  # The offer brings the neighbor's new token.
+                links.finish_requests(target=sender)  # The offer brings the neighbor's new token.
                 if now_s > neighbor.registered_s + _RECEIPT_TIMEOUT_S:  # It may have restarted.
                     neighbor.registered_s = -math.inf
                 neighbor.is_dependent = False
@@ -201,8 +208,7 @@ class HandheldCustody:
                 body = Receipt(CustodyStatus.FORWARDED, REGISTRATION_KEY).encode()
                 links.send_reply(neighbor, PeerType.RECEIPT, body, False, now_s)
             case PeerType.RECEIPT if isinstance(receipt := parse_custody_payload(packet.body), Receipt):
-                if links.request == (sender, receipt.key):
-                    links.finish_request()
+                links.finish_requests(sender, receipt.key)
                 self._discovery.confirm_registration(neighbor, receipt.key == REGISTRATION_KEY, now_s)
                 self._apply_receipt(receipt, sender, now_s)
             case PeerType.BUNDLE:
@@ -272,8 +278,7 @@ class HandheldCustody:
             self._own.scan_due_s = self._proven_s = now_s
         for entry in self.store.remove_proven_entries(proof, self._roster):
             self._end_upload(entry.key)
-            if self._links.request and self._links.request.key == entry.key:
-                self._links.finish_request()
+            self._links.finish_requests(key=entry.key)
 
     def _apply_receipt(self, receipt: Receipt, holder: int, now_s: float) -> None:
         store, status = self.store, receipt.status
@@ -325,7 +330,9 @@ class HandheldCustody:
             hop for hop in inward_hops[:1] if hop.failure_count < FAILURE_COUNT_MAX
         ]
         if not discovery.is_connected:
-            hop_count_max = links.hop_count - (not _needs_detour(entry))
+            may_wait = not entry.is_emergency and entry.attempt_count < _PROBED_ATTEMPT_COUNT
+            has_detour = _needs_detour(entry) and not (may_wait and self._has_working_upstream(now_s))
+            hop_count_max = links.hop_count - (not has_detour)
             routes += [
                 o for o in links.list_upstreams(now_s) if o.hop_count <= hop_count_max and o not in routes
             ]
@@ -350,8 +357,6 @@ class HandheldCustody:
         entries.sort(key=lambda entry: self._rank_entry(entry, now_s))
         time_s, due_s = store.get_time_s(now_s), now_s + _IDLE_INTERVAL_S if entries else math.inf
         unrouted, hops = [], [self._find_route(entry, now_s) for entry in entries]
-        due_hops = (hop for entry, hop in zip(entries, hops, strict=True) if time_s >= entry.due_s)
-        visitor = links.reserve_for_visitor((hop for hop in due_hops if isinstance(hop, PeerNeighbor)), now_s)
         for entry, hop in zip(entries, hops, strict=True):
             if not entry.is_inbound and (hop is None or entry.attempt_count > 1):
                 unrouted.append(entry)
@@ -361,7 +366,7 @@ class HandheldCustody:
                 store.convert_time_s(entry.due_s),
                 hop.get_ready_s(now_s) if isinstance(hop, PeerNeighbor) else -math.inf,
             )
-            if time_s >= entry.due_s and now_s >= entry_due_s and visitor in (None, hop):
+            if time_s >= entry.due_s and now_s >= entry_due_s:
                 self._send_entry(entry, hop, now_s)
             due_s = min(due_s, entry_due_s)
         demand = Demand() if discovery.is_connected else self._copy_to_carriers(unrouted, now_s)
@@ -395,6 +400,8 @@ class HandheldCustody:
         window = _CELL_UPLOAD_WINDOW if self._radio.is_intermittent else _UPLOAD_WINDOW
         if len(self._uploads) >= window and not (entry.is_emergency or (is_live and entry.is_proof)):
             return
+        if self._radio.has_side_channel and not entry.is_emergency and self._is_emergency_queued():
+            return  # One grant would cover both, and a longer one comes later and is lost more often.
         bundle = self.store.read_bundle(entry, now_s)
         packet = bundle and bundle._replace(is_live=is_live).create_packet(self._address, UPLINK_ADDRESS)
         if not (packet and self._radio.send_packet(packet, now_s)):
@@ -405,6 +412,9 @@ class HandheldCustody:
             self._uploads[entry.key] = packet, math.inf
         if not is_present:
             self._discovery.record_carried_sources([entry.source], now_s)
+
+    def _is_emergency_queued(self) -> bool:
+        return any(packet.is_emergency and due_s == math.inf for packet, due_s in self._uploads.values())
 
     def _send_delayed_receipts(self, now_s: float) -> None:
         for key, (target, due_s) in list(self._delayed_receipts.items()):
@@ -417,7 +427,7 @@ class HandheldCustody:
                 del self._delayed_receipts[key]
 
     def _send_to_neighbor(self, entry: Entry, neighbor: PeerNeighbor, is_inbound: bool, now_s: float) -> bool:
-        can_send = self._links.can_send(entry.is_emergency, now_s)
+        can_send = self._links.can_request(neighbor, entry.key, entry.is_emergency, now_s)
         if not (can_send and (bundle := self.store.read_bundle(entry, now_s))):
             return False
         packet = PeerPacket(
@@ -434,12 +444,7 @@ class HandheldCustody:
         """Give one of the own bundles among `entries`, which have no working route, to one more carrier."""
         links = self._links
         emergencies = [entry for entry in entries if entry.is_emergency]
-        # An upstream that brings other proofs is only slow, and a probe takes a frame on every frequency.
-        is_working = (
-            self._radio.has_side_channel
-            and not emergencies
-            and now_s < self._proven_s + 2 * _RETRY_INTERVAL_S
-        )
+        is_working = not emergencies and self._has_working_upstream(now_s)
         demand = Demand(
             has_bundles=bool(entries),
             has_emergency=bool(emergencies),
@@ -468,9 +473,25 @@ class HandheldCustody:
             ]
             if entry.copy_count < copy_count and not candidates:
                 demand = demand._replace(needs_carriers=True)
+            if self._radio.has_side_channel and not entry.is_emergency:
+                candidates = self._select_listening_carriers(candidates, record, now_s)
             if candidates and (entry.is_emergency or now_s >= self._copy_allowed_s):
                 self._send_copy(entry, record, candidates, now_s)
         return demand
+
+    def _has_working_upstream(self, now_s: float) -> bool:
+        """An upstream that brings other proofs is only slow. Probes and detours would delay it more."""
+        return self._radio.has_side_channel and now_s < self._proven_s + 2 * _RETRY_INTERVAL_S
+
+    def _select_listening_carriers(
+        self, candidates: list[PeerNeighbor], record: OwnBundle, now_s: float
+    ) -> list[PeerNeighbor]:
+        """Between its exchanges, a neighbor searches other frequencies. A newcomer may soon leave again."""
+        since_s = now_s - self._probe_duration_s - _LISTENING_S
+        listening = [other for other in candidates if other.overheard_s > since_s]
+        if not listening and now_s > max(self._copy_allowed_s, record.created_s) + _LISTENING_TIMEOUT_S:
+            listening = candidates
+        return sorted(listening, key=lambda other: other.met_s)[-1:]
 
     def _send_copy(
         self, entry: Entry, record: OwnBundle, candidates: list[PeerNeighbor], now_s: float
@@ -496,6 +517,8 @@ class HandheldCustody:
                 self._end_upload(key)
             elif timeout_s == math.inf and not self._radio.is_queued(packet):
                 duration_s = _EMERGENCY_RECEIPT_TIMEOUT_S if packet.is_emergency else _RECEIPT_TIMEOUT_S
+                if self._radio.is_intermittent and not packet.is_emergency:
+                    duration_s = _CELL_RECEIPT_TIMEOUT_S
                 if not self._parameters.allows_overtaking:
                     duration_s = _LOW_DUTY_RECEIPT_TIMEOUT_S
                 self._uploads[key] = packet, now_s + duration_s

@@ -1,4 +1,4 @@
-"""A handheld's links to other handhelds: discovery, proof of freshness, and one exchange at a time.
+"""A handheld's links to other handhelds: discovery, proof of freshness, and exchanges.
 
     PROBE -> OFFER -> REGISTER -> RECEIPT        BUNDLE -> RECEIPT
 
@@ -8,7 +8,6 @@ makes its sender an upstream. A probe may be a recording, so it only shows whom 
 
 import math
 from collections import OrderedDict
-from collections.abc import Iterable
 from dataclasses import dataclass
 from random import Random
 from typing import NamedTuple
@@ -42,9 +41,13 @@ _CONGESTED_DELAY_S, _CONGESTED_TIMEOUT_FACTOR, _DELAY_GAIN = 5.0, 2.5, 0.3
 _CHANNEL_NOTICE_COUNT = 3
 _CROWD_MEMORY_S = 900.0
 _REPLY_COUNT_MAX = 32
-_INVITATION_INTERVAL_S, _INVITATION_TIMEOUT_S = 8.0, 60.0
+_INVITATION_INTERVAL_S, _INVITATION_TIMEOUT_S = 6.0, 60.0
 _OFFER_LIFETIME_S = 30.0  # Invitations follow an offer for this long, because the first request may be lost.
-_OPENING_DELAY_S, _OPENING_S = 1.0, 1.8  # The delay is random, so that carrier sense separates the senders.
+_OPENING_S = 0.5  # After a visitor's packet, requests to it may be queued for this long.
+_VISIT_S = 2.5  # Requests to other neighbors wait for this long.
+_VISIT_REQUEST_COUNT = 4  # Of those to one neighbor that await their receipts.
+_QUEUED_BYTES_MAX = 280  # Below this, one more request joins the radio's queue.
+_VISIT_TIMEOUT_S = 6.0  # A visitor sends its receipts after the last request of any neighbor.
 
 
 @dataclass(slots=True)
@@ -56,6 +59,7 @@ class PeerNeighbor:
     is_congested: bool = False
     hop_count: int = NO_ROUTE
     heard_s: float = -math.inf
+    overheard_s: float = -math.inf  # Of its last packet, to any target.
     failure_count: float = 0
     retry_s: float = -math.inf
     registered_s: float = -math.inf  # When it last confirmed this node's registration.
@@ -86,19 +90,25 @@ class Request(NamedTuple):
     key: bytes
 
 
+class _QueuedPacket(NamedTuple):
+    packet: Packet
+    channel: int | None
+    queued_s: float
+    cause: Request | _Reply | None
+
+
 def _record_cell_channel(neighbor: PeerNeighbor, packet: PeerPacket) -> None:
     if packet.peer_type is PeerType.OFFER:
         neighbor.cell_channel = packet.body[0] if packet.body else None
 
 
 class NeighborLinks:
-    """Its owner keeps `hop_count` current, and starts a request only if `can_send`."""
+    """Its owner keeps `hop_count` current, and starts a request only if `can_request`."""
 
     def __init__(
         self, address: int, radio: NeighborRadio, parameters: RadioParameters, random: Random
     ) -> None:
         self.hop_count = NO_ROUTE
-        self.request: Request | None = None
         self.airtime_s = 0.0
         self._address = address
         self._radio = radio
@@ -110,22 +120,40 @@ class NeighborLinks:
         self._tokens: list[tuple[bytes, float]] = []  # The newest first, each with its creation time.
         self._replies: list[_Reply] = []
         self._sequence = 0
-        self._queued_s = self._queue_delay_s = 0.0  # The latter is a moving average.
+        self._queue_delay_s = 0.0  # A moving average.
         self._dependents_channel, self._notice_count = -1, 0  # Where they listen, or -1 without any.
-        self._sent_s = self._budget_ready_s = self._offered_s = -math.inf
+        self._sent_s = self._budget_ready_s = self._offered_s = self._visit_end_s = -math.inf
         self._airtime_share = min(
             SIDE_AIRTIME_SHARE if radio.has_side_channel else AIRTIME_SHARE,
             parameters.duty_cycle_percent / 200,
         )
         self._burst_period_s = AIRTIME_BURST_S * self._time_scale / self._airtime_share
-        self._queued_reply: _Reply | None = None
-        self._queued_packet: Packet | None = None
-        self._is_request_queued = False
-        self._poll_s = self._timeout_s = self._queue_timeout_s = math.inf
+        self._queued: list[_QueuedPacket] = []  # In the radio's queue.
+        self._timeouts_s: dict[Request, float] = {}  # Infinite while the request is queued.
+        self._poll_s = math.inf
 
     def can_send(self, is_emergency: bool, now_s: float) -> bool:
-        is_idle = self.request is None and self._queued_packet is None
+        is_idle = not (self._timeouts_s or self._queued)
         return is_idle and now_s >= self._get_allowed_s(is_emergency)
+
+    def can_request(self, neighbor: PeerNeighbor, key: bytes, is_emergency: bool, now_s: float) -> bool:
+        """A visit is short, so its requests are pipelined. Others wait for the receipt of the last."""
+        if not self._is_visit(neighbor):
+            return self.can_send(is_emergency, now_s) and now_s >= self._visit_end_s
+        targets = [request.target for request in self._timeouts_s]
+        return (
+            Request(neighbor.address, key) not in self._timeouts_s
+            and targets.count(neighbor.address) < _VISIT_REQUEST_COUNT
+            and self._can_append(neighbor.channel)
+            and now_s >= self._get_allowed_s(is_emergency)
+        )
+
+    def _is_visit(self, neighbor: PeerNeighbor) -> bool:
+        return self._radio.is_intermittent or neighbor.opening_s > -math.inf
+
+    def _can_append(self, channel: int) -> bool:
+        queued_bytes = sum(len(item.packet.payload) for item in self._queued)
+        return queued_bytes < _QUEUED_BYTES_MAX and all(item.channel == channel for item in self._queued)
 
     def _get_allowed_s(self, is_emergency: bool) -> float:
         return self._budget_ready_s - self._burst_period_s * is_emergency
@@ -134,9 +162,9 @@ class NeighborLinks:
         return max(reply.due_s, self._get_allowed_s(reply.is_emergency))
 
     def get_timer(self) -> float:
-        if self._queued_packet:
+        if self._queued:
             return self._poll_s
-        return min((self._timeout_s, *map(self._get_reply_due_s, self._replies)))
+        return min((math.inf, *self._timeouts_s.values(), *map(self._get_reply_due_s, self._replies)))
 
     def get_neighbor(self, address: int, now_s: float) -> PeerNeighbor | None:
         neighbor = self._neighbors.get(address)
@@ -171,17 +199,14 @@ class NeighborLinks:
         )
         is_intermittent = packet.peer_type is not PeerType.PROBE and packet.flags & PeerFlag.IS_INTERMITTENT
         is_congested = packet.peer_type is not PeerType.PROBE and bool(packet.flags & PeerFlag.IS_CONGESTED)
-        # After a packet for another handheld, that one answers first.
-        delay_s = self._random.uniform(0, _OPENING_DELAY_S) if is_intermittent else -math.inf
-        opening_s = (
-            now_s
-            + delay_s
-            + _OPENING_DELAY_S
-            * (packet.target not in (0, self._address) and packet.peer_type is PeerType.BUNDLE)
-        )
-        if known := self._neighbors.get(sender):
+        known, opening_s = self._neighbors.get(sender), -math.inf
+        if is_intermittent and packet.peer_type is PeerType.RECEIPT:  # Receipts alone end a visit.
+            opening_s = max(known.opening_s if known else -math.inf, now_s - 2 * _OPENING_S)
+        elif is_intermittent:
+            opening_s, self._visit_end_s = now_s, now_s + _VISIT_S
+        if known:
             known.channel, known.opening_s = packet.channel, opening_s
-            known.is_congested = is_congested
+            known.is_congested, known.overheard_s = is_congested, now_s
             # An audible neighbor that does not answer is busy. Probes for another would add to its load.
             if now_s < known.verified_s + _TOKEN_INTERVAL_S and packet.hop_count == known.hop_count:
                 known.failure_count = min(known.failure_count, FAILURE_COUNT_MAX // 2)
@@ -196,7 +221,7 @@ class NeighborLinks:
         neighbor.token, neighbor.channel, neighbor.heard_s = packet.token, packet.channel, now_s
         neighbor.hop_count = packet.hop_count if is_current else max(neighbor.hop_count, packet.hop_count)
         neighbor.failure_count, neighbor.retry_s, neighbor.opening_s = 0, -math.inf, opening_s
-        neighbor.is_congested = is_congested
+        neighbor.is_congested, neighbor.overheard_s = is_congested, now_s
         _record_cell_channel(neighbor, packet)
         neighbor.verified_s = now_s if is_current else neighbor.verified_s
         insert_bounded(self._neighbors, sender, neighbor, NEIGHBOR_COUNT_MAX)
@@ -209,25 +234,17 @@ class NeighborLinks:
             PeerPacket(PeerType.OFFER, prober, echo=probe.token),
             now_s + delay_s * self._time_scale,
         )
-        self._add_reply(_Reply(due_s, offer, probe.channel, False, rival_count_max))
+        is_emergency = probe.peer_type is PeerType.PROBE and bool(probe.flags & PeerFlag.HAS_EMERGENCY)
+        for item in self._queued if is_emergency else ():  # A search would hold these, and so the offer.
+            if not (item.packet.is_emergency or isinstance(item.cause, Request)):
+                self._radio.cancel_packet(item.packet)
+        self._add_reply(_Reply(due_s, offer, probe.channel, is_emergency, rival_count_max))
 
     def send_reply(
         self, neighbor: PeerNeighbor, peer_type: PeerType, body: bytes, is_emergency: bool, now_s: float
     ) -> None:
         packet = PeerPacket(peer_type, neighbor.address, 0, body, echo=neighbor.token)
         self._add_reply(_Reply(now_s, packet, neighbor.channel, is_emergency))
-
-    def reserve_for_visitor(self, next_hops: Iterable[PeerNeighbor], now_s: float) -> PeerNeighbor | None:
-        """Return the intermittent one of `next_hops` that listens now. Others can be served at any time."""
-        visitor = next((hop for hop in next_hops if now_s <= hop.opening_s + _OPENING_S), None)
-        if (
-            visitor
-            and self.request
-            and self.request.target != visitor.address
-            and not self._is_request_queued
-        ):
-            self.finish_request()  # Its receipt is still applied.
-        return visitor
 
     def schedule_probe(self, target: int, channel: int, now_s: float) -> None:
         """Ask `target`, which has just been heard, for an offer."""
@@ -262,40 +279,62 @@ class NeighborLinks:
         self, neighbor: PeerNeighbor, packet: PeerPacket, key: bytes, is_emergency: bool, now_s: float
     ) -> None:
         """After an unanswered request, the neighbor may be listening on another channel."""
-        is_visit = self._radio.is_intermittent or neighbor.opening_s > -math.inf
         is_last = neighbor.failure_count == FAILURE_COUNT_MAX - self._get_failure_weight(neighbor)
-        channel = None if is_last and not is_visit else neighbor.channel
-        self.request, self._is_request_queued = Request(neighbor.address, key), True
-        self._transmit_packet(packet._replace(echo=neighbor.token), channel, is_emergency, now_s)
+        channel = None if is_last and not self._is_visit(neighbor) else neighbor.channel
+        request = Request(neighbor.address, key)
+        self._timeouts_s[request] = math.inf
+        self._transmit_packet(packet._replace(echo=neighbor.token), channel, is_emergency, now_s, request)
 
-    def finish_request(self) -> None:
-        if self._queued_packet and self._is_request_queued:
-            self._radio.cancel_packet(self._queued_packet)
-        self.request, self._is_request_queued, self._timeout_s = None, False, math.inf
+    def finish_requests(self, target: int | None = None, key: bytes | None = None) -> None:
+        """End the requests that have this `target` and `key`. None matches any."""
+        for request in list(self._timeouts_s):
+            if target in (None, request.target) and key in (None, request.key):
+                del self._timeouts_s[request]
+                for item in self._queued:
+                    if item.cause == request:
+                        self._radio.cancel_packet(item.packet)
 
     def handle_timer(self, now_s: float) -> None:
-        if self._queued_packet:
-            if now_s < self._queue_timeout_s and self._radio.is_queued(self._queued_packet):
-                self._poll_s = now_s + _POLL_INTERVAL_S
-                return
-            self._radio.cancel_packet(self._queued_packet)
-            self._queued_packet, self._queued_reply, self._sent_s = None, None, now_s
-            self._queue_delay_s += _DELAY_GAIN * (now_s - self._queued_s - self._queue_delay_s)
-            if self._is_request_queued:
-                self._is_request_queued = False
-                self._timeout_s = now_s + self._draw_timeout_s()
-        if self.request and now_s >= self._timeout_s:
-            if neighbor := self._neighbors.get(self.request.target):
+        self._poll_queue(now_s)
+        if not self._queued or self._radio.has_side_channel:
+            self._check_timeouts(now_s)
+        due_replies = [reply for reply in self._replies if self._get_reply_due_s(reply) <= now_s]
+        for reply in sorted(due_replies, key=lambda reply: (not reply.is_emergency, reply.due_s)):
+            is_batched = self._radio.has_side_channel and reply.packet.peer_type is PeerType.RECEIPT
+            if not self._queued or (
+                is_batched
+                and self._get_reply_due_s(reply) <= now_s
+                and all(item.channel == reply.channel for item in self._queued)
+            ):
+                self._replies.remove(reply)
+                self._transmit_packet(reply.packet, reply.channel, reply.is_emergency, now_s, reply)
+                if reply.packet.peer_type is PeerType.OFFER and self._radio.is_intermittent:
+                    self._offered_s = now_s
+
+    def _poll_queue(self, now_s: float) -> None:
+        """Start the timeout of each request that has left the radio's queue."""
+        self._poll_s = now_s + _POLL_INTERVAL_S
+        for item in list(self._queued):
+            is_timed_out = now_s >= item.queued_s + _QUEUE_TIMEOUT_S * self._time_scale
+            if is_timed_out or not self._radio.is_queued(item.packet):
+                self._radio.cancel_packet(item.packet)
+                self._queued.remove(item)
+                self._sent_s = now_s
+                self._queue_delay_s += _DELAY_GAIN * (now_s - item.queued_s - self._queue_delay_s)
+                if isinstance(item.cause, Request) and item.cause in self._timeouts_s:
+                    self._timeouts_s[item.cause] = now_s + self._draw_timeout_s(item.cause)
+
+    def _check_timeouts(self, now_s: float) -> None:
+        """The requests of one visit fail together, and count once."""
+        for target in dict.fromkeys(r.target for r, due_s in self._timeouts_s.items() if now_s >= due_s):
+            if neighbor := self._neighbors.get(target):
                 neighbor.retry_s = now_s + self._draw_backoff_s(neighbor) * self._time_scale
                 neighbor.failure_count += self._get_failure_weight(neighbor)
-            self.finish_request()
-        if due_replies := [reply for reply in self._replies if self._get_reply_due_s(reply) <= now_s]:
-            reply = min(due_replies, key=lambda reply: (not reply.is_emergency, reply.due_s))
-            self._replies.remove(reply)
-            self._transmit_packet(reply.packet, reply.channel, reply.is_emergency, now_s)
-            self._queued_reply = reply
-            if reply.packet.peer_type is PeerType.OFFER and self._radio.is_intermittent:
-                self._offered_s = now_s
+            self._timeouts_s = {
+                request: due_s
+                for request, due_s in self._timeouts_s.items()
+                if request.target != target or due_s == math.inf
+            }
 
     def _uses_side_channel(self, neighbor: PeerNeighbor) -> bool:
         return self._radio.is_intermittent or neighbor.opening_s > -math.inf or neighbor.channel != 0
@@ -304,8 +343,10 @@ class NeighborLinks:
         is_present = neighbor.failure_count < FAILURE_COUNT_MAX
         return _SIDE_FAILURE_WEIGHT if is_present and self._uses_side_channel(neighbor) else 1
 
-    def _draw_timeout_s(self) -> float:
-        neighbor = self._neighbors.get(self.request.target) if self.request else None
+    def _draw_timeout_s(self, request: Request) -> float:
+        neighbor = self._neighbors.get(request.target)
+        if neighbor and self._is_visit(neighbor):
+            return _VISIT_TIMEOUT_S * self._time_scale
         if neighbor and self._uses_side_channel(neighbor):
             is_slow = neighbor.is_congested and not self._radio.is_intermittent and neighbor.hop_count > 0
             factor = _CONGESTED_TIMEOUT_FACTOR if is_slow else 1
@@ -326,23 +367,35 @@ class NeighborLinks:
         return self._random.uniform(0, backoff_s * self._get_failure_weight(neighbor) ** 2)
 
     def _add_reply(self, reply: _Reply) -> None:
-        """A neighbor has one request at a time, so an earlier reply to it is obsolete."""
+        """Without visits, a neighbor has one request at a time, so an earlier reply to it is obsolete."""
         key = reply.packet.peer_type, reply.packet.target
-        others = [other for other in self._replies if (other.packet.peer_type, other.packet.target) != key]
+        others = [
+            other
+            for other in self._replies
+            if (other.packet.peer_type, other.packet.target) != key
+            or (self._radio.has_side_channel and other.packet.body != reply.packet.body)
+        ]
         self._replies = [*others, reply][-_REPLY_COUNT_MAX:]
 
     def _suppress_offers(self, packet: PeerPacket) -> None:
         """In a crowd, most offers are already in the radio's queue when the first is heard."""
-        for reply in filter(None, (*self._replies, self._queued_reply)):
+        queued = [(item.cause, item.packet) for item in self._queued if isinstance(item.cause, _Reply)]
+        for reply in (*self._replies, *(reply for reply, _ in queued)):
             is_rival = packet.peer_type is PeerType.OFFER and packet.target == reply.packet.target
             if is_rival and packet.hop_count <= self.hop_count:
                 reply.rival_count_max -= 1
         self._replies = [reply for reply in self._replies if reply.rival_count_max > 0]
-        if self._queued_packet and self._queued_reply and self._queued_reply.rival_count_max <= 0:
-            self._radio.cancel_packet(self._queued_packet)
+        for reply, queued_packet in queued:
+            if reply.rival_count_max <= 0:
+                self._radio.cancel_packet(queued_packet)
 
     def _transmit_packet(
-        self, packet: PeerPacket, channel: int | None, is_emergency: bool, now_s: float
+        self,
+        packet: PeerPacket,
+        channel: int | None,
+        is_emergency: bool,
+        now_s: float,
+        cause: Request | _Reply | None = None,
     ) -> None:
         """A bundle has no sequence, so that the fragments of several attempts can complete it."""
         if not self._tokens or now_s > self._tokens[0][1] + _TOKEN_INTERVAL_S:
@@ -367,9 +420,10 @@ class NeighborLinks:
             sequence=0 if packet.peer_type is PeerType.BUNDLE else self._sequence,
             token=self._tokens[0][0],
         )
-        self._queued_packet = packet.create_packet(self._address, is_emergency)
-        self._radio.send_to_handhelds(self._queued_packet, channel, now_s)
-        size_bytes = len(self._queued_packet.payload)
+        item = _QueuedPacket(packet.create_packet(self._address, is_emergency), channel, now_s, cause)
+        self._queued.append(item)
+        self._radio.send_to_handhelds(item.packet, channel, packet.peer_type is not PeerType.RECEIPT, now_s)
+        size_bytes = len(item.packet.payload)
         frame_count = math.ceil(size_bytes / _FRAGMENT_BYTES)
         airtime_s = frame_count * self._parameters.get_airtime_s(
             size_bytes / frame_count + _FRAME_OVERHEAD_BYTES
@@ -379,5 +433,4 @@ class NeighborLinks:
         self.airtime_s += airtime_s
         self._budget_ready_s = max(self._budget_ready_s, now_s - self._burst_period_s)
         self._budget_ready_s += airtime_s / self._airtime_share
-        self._queued_s, self._poll_s = now_s, now_s + _POLL_INTERVAL_S
-        self._queue_timeout_s = now_s + _QUEUE_TIMEOUT_S * self._time_scale
+        self._poll_s = now_s + _POLL_INTERVAL_S

@@ -83,8 +83,13 @@ class NeighborRadio(Protocol):
 
     def send_packet(self, packet: Packet, now_s: float) -> bool: ...
 
-    def send_to_handhelds(self, packet: Packet, channel: int | None, now_s: float) -> bool:
-        """Transmit `packet` once without acknowledgement: to `channel`, or with None to all."""
+    def send_to_handhelds(
+        self, packet: Packet, channel: int | None, awaits_answer: bool, now_s: float
+    ) -> bool:
+        """Transmit `packet` once without acknowledgement: to `channel`, or with None to all.
+
+        Packets that are queued together must have one `channel`. A visit goes on only if one `awaits_answer`.
+        """
 
     def is_queued(self, packet: Packet) -> bool: ...
 

@@ -83,6 +83,7 @@ class PeerFlag:
     IS_CONGESTED = 1  # In any other type: the sender's answers wait long for the channel.
     IS_URGENT = 2  # In a probe: do not suppress offers after the first two.
     IS_INTERMITTENT = 2  # In any other type: the sender listens only for a few seconds from now.
+    HAS_EMERGENCY = 4  # In a probe, where cells are possible: an offer may interrupt a search.
     IS_INBOUND = 4  # With a bundle: it travels away from the network, toward its destination.
 
 

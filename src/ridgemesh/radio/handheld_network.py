@@ -58,11 +58,12 @@ class HandheldNetwork(RadioNetwork):
         """Return whether a route may exist. A handheld that hears no relay then solicits a beacon."""
         return self._router.can_reach(destination, now_s)
 
-    def send_to_handhelds(self, packet: Packet, channel: int | None, now_s: float) -> bool:
+    def send_to_handhelds(
+        self, packet: Packet, channel: int | None, awaits_answer: bool, now_s: float
+    ) -> bool:
         """Queue a `packet` for `NEARBY_ADDRESS`. `channel` is its target's listening channel, if known."""
         if isinstance(self._access, VisitingCellAccess):
-            self._access.side.target_frequency = self._find_frequency(channel)
-            self._access.side.queued_s = now_s
+            self._access.prepare_peer_packet(self._find_frequency(channel), awaits_answer, now_s)
         return self.send_packet(packet, now_s)
 
     def get_listening_channel(self, now_s: float) -> int:

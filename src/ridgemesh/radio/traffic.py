@@ -35,6 +35,11 @@ class OrderKey(NamedTuple):
     is_prerequisite: bool
 
 
+def is_forwarded_bundle(packet: Packet) -> bool:
+    """Return whether `packet` is a whole bundle whose source field names another member than its sender."""
+    return packet.kind is PacketKind.BUNDLE and int.from_bytes(packet.payload[1:3]) != packet.source
+
+
 def get_payload_class(packet: Packet) -> PayloadClass:
     match get_whole_kind(packet):
         case PacketKind.LINK:

@@ -9,7 +9,7 @@ from typing import NamedTuple
 from ridgemesh.core.radio_packet import PacketKind
 from ridgemesh.radio.access.cells.packets import ANSWER_KINDS, Candidate
 from ridgemesh.radio.link.queue import compute_age_s
-from ridgemesh.radio.traffic import is_lookup_part
+from ridgemesh.radio.traffic import is_forwarded_bundle, is_lookup_part
 from ridgemesh.radio.wire.cell_headers import SLACK_MAX_S, Pace
 
 TIMELY_SLACK_MAX_S = 120.0  # The time in which a message should be proven. A longer slack marks overdue ones.
@@ -44,7 +44,7 @@ def compute_wait_max_s(pace: Pace, link_count: int) -> float:
 def compute_deadline(
     candidate: Candidate, is_for_handheld: bool, wait_max_s: float, now_s: float
 ) -> Deadline:
-    """Answers, and exchanges that need two round trips, are urgent."""
+    """Answers are urgent. So are exchanges that need two round trips, or further hops between handhelds."""
     entry = candidate.entry
     slack_s = wait_max_s - compute_age_s(entry.queued_stamp, now_s)
     if entry.is_emergency or entry.kind in ANSWER_KINDS:
@@ -52,6 +52,7 @@ def compute_deadline(
     if slack_s < 0 or entry.is_bulk:
         slack_s = SLACK_MAX_S + _OVERDUE_SLACK_PER_AGE * min(slack_s, 0)
         return Deadline(True, max(slack_s, _URGENT_SLACK_S))
-    if entry.kind in _OUTSIDER_KINDS or is_lookup_part(candidate.hop.packet):
+    packet = candidate.hop.packet
+    if entry.kind in _OUTSIDER_KINDS or is_lookup_part(packet) or is_forwarded_bundle(packet):
         return Deadline(False, _URGENT_SLACK_S)
     return Deadline(False, max(slack_s - _LONG_PATH_S * is_for_handheld, min(slack_s, _URGENT_SLACK_S), 0))

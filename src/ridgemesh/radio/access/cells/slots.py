@@ -123,6 +123,7 @@ class SlotClient:
         self._pace = Pace()
         self.wait_max_s = 0.0  # A message that has waited longer is overdue.
         self._demand = demand
+        self.was_absent = False  # Since the last cell frame. Missed frames are then no sign of a weak link.
         self._copy_count = 0  # Of an emergency's request, in the current window.
         self._miss_mask = 0  # Bit i is set if the cell frame `window.sequence - 1 - i` was missed.
         self._received_s = self._missed_since_s = self._inquiry_since_s = math.inf
@@ -198,7 +199,8 @@ class SlotClient:
         """Return how many cell frames have passed since the last one that this handheld received."""
         miss_count = (sequence - self.window.sequence - 1) % CELL_SEQUENCE_MODULUS
         miss_count = min(miss_count, _MISS_COUNT_MAX) if self._received_s < math.inf else 0
-        self.cell.record_misses(miss_count, 1, now_s)
+        self.cell.record_misses(0 if self.was_absent else miss_count, 1, now_s)
+        self.was_absent = False
         self._miss_mask = self._miss_mask << 1 + miss_count & _INDICATION_MASK
         if miss_count and not self._miss_mask:
             self._missed_since_s = self._received_s

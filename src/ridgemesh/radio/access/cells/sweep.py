@@ -45,7 +45,11 @@ class BroadcastSweep:
         return min((entry.due_s for entry in self._list_entries()), default=math.inf)
 
     def send_frame(
-        self, now_s: float, target_frequency: int | None = None, persistence: int = 255
+        self,
+        now_s: float,
+        target_frequency: int | None = None,
+        persistence: int = 255,
+        limit_bytes: int | None = None,
     ) -> bytes | None:
         """Call this only while the modem is free. With `target_frequency`, one frame ends the sweep."""
         context, link, modem = self._parts.context, self._parts.link, self._modem
@@ -53,7 +57,8 @@ class BroadcastSweep:
             self._home_frequency = modem.frequency
         entries = [entry._replace(next_hop=NEARBY_ADDRESS) for entry in self._list_entries()]
         candidates = [create_candidate(context, link, entry, now_s) for entry in entries]
-        selected, _ = fill_frame(candidates, context.parameters.mtu_bytes - PACKET_OVERHEAD_BYTES_MAX // 2)
+        capacity_bytes = context.parameters.mtu_bytes - PACKET_OVERHEAD_BYTES_MAX // 2
+        selected, _ = fill_frame(candidates, min(limit_bytes or capacity_bytes, capacity_bytes))
         data, frequency_count = None, context.parameters.frequency_count
         frequencies = [(self._home_frequency + index) % frequency_count for index in range(frequency_count)]
         if self._is_for_custody:  # The listening frequency comes last, so that no answer is missed.

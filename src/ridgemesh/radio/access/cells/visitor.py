@@ -5,7 +5,12 @@ import math
 from ridgemesh.core.radio_packet import NEARBY_ADDRESS
 from ridgemesh.radio.access.cells.congestion import CellCongestionControl
 from ridgemesh.radio.access.cells.handheld import HandheldCellAccess
-from ridgemesh.radio.access.cells.side_channel import SEARCH_PRIORITY_S, SideChannel
+from ridgemesh.radio.access.cells.side_channel import (
+    PEER_FRAME_BYTES,
+    SEARCH_PRIORITY_S,
+    VISITOR_FRAME_BYTES,
+    SideChannel,
+)
 from ridgemesh.radio.access.cells.sweep import BroadcastSweep
 from ridgemesh.radio.access.cells.switch import AccessMode
 from ridgemesh.radio.access.interface import RadioParts
@@ -15,6 +20,7 @@ from ridgemesh.radio.wire.frame import Frame
 # Handhelds that wait for the same frame to end would collide. The one with the cell has the least time.
 _CELL_PERSISTENCE, _PERSISTENCE = 255, 39
 _EXPEDITED_CONTENTION_S = 8.0
+_EXPEDITED_DWELL_S = 5.5  # It contains a whole cell frame or poll of most relays.
 
 
 class VisitingCellAccess(HandheldCellAccess):
@@ -22,8 +28,9 @@ class VisitingCellAccess(HandheldCellAccess):
         super().__init__(parts, congestion, now_s)
         self.side = SideChannel(parts.context, self._table)
         self._peer_sweep = BroadcastSweep(parts, self._modem, is_for_custody=True)
-        self._cell_frame_s = -math.inf
+        self._cell_frame_s = self._sweep_start_s = -math.inf
         self._search_step_count = 0
+        self._is_listening = False  # For the answers to a frame of the current visit.
         self.expedited_until_s = -math.inf  # Until then, one search follows another if it knows of cells.
         self._is_delegating = False  # The base class repeats its steps until `get_timer` is in the future.
 
@@ -35,9 +42,14 @@ class VisitingCellAccess(HandheldCellAccess):
     def cell_frequency(self) -> int | None:
         return self._client.cell.frequency if self._client and self.is_in_cell else None
 
+    def prepare_peer_packet(self, frequency: int | None, awaits_answer: bool, now_s: float) -> None:
+        """Call this before a custody packet for `NEARBY_ADDRESS` is queued."""
+        self.side.record_packet(frequency, awaits_answer, self._peer_sweep.get_due_s() == math.inf, now_s)
+
     def receive_bytes(self, data: bytes, margin_db: float | None, now_s: float) -> Frame | None:
         frame = super().receive_bytes(data, margin_db, now_s)
         if frame and frame.is_for_nearby and self.side.is_visiting:
+            self._is_listening = True
             self.side.extend_visit(self.is_in_cell, now_s)
         elif frame and self._client and frame.sender == self._client.relay:
             self._cell_frame_s = now_s
@@ -56,6 +68,8 @@ class VisitingCellAccess(HandheldCellAccess):
     def _get_side_due_s(self) -> float:
         side, packet_due_s = self.side, self._peer_sweep.get_due_s()
         if side.is_visiting:
+            if self._is_listening and self.is_in_cell:  # One frame then answers all that it has received.
+                packet_due_s = math.inf
             due_s = -math.inf if self._must_return else min(packet_due_s, side.end_s)
         elif self._sweep.get_due_s() < math.inf or (self._shares_frequency and side.target_frequency == 0):
             return math.inf
@@ -64,9 +78,10 @@ class VisitingCellAccess(HandheldCellAccess):
         elif self._client and self.is_in_cell:
             if packet_due_s == math.inf or self._client.slot_s < math.inf:
                 return math.inf
-            due_s = side.get_start_in_cell_s(
-                self._cell_frame_s, self._client.window.end_s, self._is_sending()
-            )
+            is_sending = self._is_sending()
+            due_s = side.get_start_in_cell_s(self._cell_frame_s, self._client.window.end_s, is_sending)
+            if not is_sending and self._parts.link.emergency_due_s < math.inf:  # It waits for no window.
+                due_s = min(due_s, side.earliest_start_s)
         else:
             due_s = (
                 math.inf
@@ -84,6 +99,11 @@ class VisitingCellAccess(HandheldCellAccess):
         super()._schedule_search(now_s)
         if self._is_expedited(now_s):
             self._search_due_s = now_s + _EXPEDITED_CONTENTION_S
+
+    def _continue_search(self, now_s: float) -> None:
+        super()._continue_search(now_s)
+        if self._mode is AccessMode.SEARCH and self._is_expedited(now_s):
+            self._search_due_s = now_s + _EXPEDITED_DWELL_S
 
     def _get_search_interval_limit_s(self, now_s: float) -> float:
         is_expedited = self._is_expedited(now_s) and not self._get_live_parent(now_s)
@@ -108,21 +128,43 @@ class VisitingCellAccess(HandheldCellAccess):
     def send_due_frame(self, now_s: float) -> bytes | None:
         side, sweep = self.side, self._peer_sweep
         if now_s < self._get_side_due_s():
-            self._is_delegating = not (side.is_visiting or sweep.has_started)
-            data = super().send_due_frame(now_s) if self._is_delegating else None
-            self._is_delegating = False
-            return data
-        if side.is_visiting and not sweep.has_started and (self._must_return or now_s >= side.end_s):
+            return None if side.is_visiting or sweep.has_started else self._send_base_frame(now_s)
+        has_turn = self.is_in_cell and sweep.get_due_s() <= now_s and side.allows_frame(now_s)
+        is_over = self._must_return or (now_s >= side.end_s and not has_turn)
+        if side.is_visiting and not sweep.has_started and is_over:
             self._end_visit(now_s)
         elif not (side.is_visiting or self._shares_frequency):
             side.start_visit(self._modem.frequency, self.is_in_cell, now_s)
+            self._is_listening = False
+            if self._client:
+                self._client.was_absent = True
             self._modem.change_frequency(side.get_frequency(self.is_in_cell, now_s), now_s)
         elif sweep.get_due_s() <= now_s:
-            side.extend_visit(self.is_in_cell, now_s + 1)  # About when the frame ends.
-            return sweep.send_frame(
-                now_s, side.target_frequency, _CELL_PERSISTENCE if self.is_in_cell else _PERSISTENCE
-            )
+            return self._send_side_frame(now_s)
         return None
+
+    def _send_base_frame(self, now_s: float) -> bytes | None:
+        """A broadcast on every frequency takes longer than a search step, so the search pauses for it."""
+        was_sweeping, self._is_delegating = self._sweep.has_started, True
+        data = super().send_due_frame(now_s)
+        self._is_delegating = False
+        if self._sweep.has_started and not was_sweeping:
+            self._sweep_start_s = now_s
+        elif was_sweeping and not self._sweep.has_started and self._mode is not AccessMode.CONTENTION:
+            self._search_due_s += now_s - self._sweep_start_s
+        return data
+
+    def _send_side_frame(self, now_s: float) -> bytes | None:
+        side, sweep = self.side, self._peer_sweep
+        if not self.is_in_cell:
+            return sweep.send_frame(now_s, side.target_frequency, _PERSISTENCE, PEER_FRAME_BYTES)
+        data = sweep.send_frame(now_s, side.target_frequency, _CELL_PERSISTENCE, VISITOR_FRAME_BYTES)
+        self._is_listening, side.end_s = side.awaits_answer and not sweep.has_started, now_s
+        return data
+
+    def _handle_frame_end(self, now_s: float) -> None:
+        if self.side.is_visiting and (self._is_listening or not self.is_in_cell):
+            self.side.extend_visit(self.is_in_cell, now_s)
 
     def _end_visit(self, now_s: float) -> None:
         side = self.side
