@@ -5,6 +5,7 @@ Prints a JSON summary, and exits with 1 after a violation. `notes` lists events 
 
 import json
 import math
+import re
 import sys
 from collections import Counter, defaultdict
 from functools import cache
@@ -72,9 +73,8 @@ class Checker:
 
     def add_violation(self, promise, name, subject, detail, at_s=None):
         time = "" if at_s is None else f" at {self.get_time_s(at_s)} s"
-        self.violations.setdefault(
-            (promise, name, subject), f"{promise} {name} {subject[:12]}{time}: {detail}"
-        )
+        key = promise, name, subject, re.sub(r"\d+", "", str(detail))  # A lasting violation is reported once.
+        self.violations.setdefault(key, f"{promise} {name} {subject[:12]}{time}: {detail}")
 
     def get_last_rows(self, name, table):
         rows = self.tables[name, self.last_disks[name], table]
@@ -136,6 +136,8 @@ class Checker:
     def check_proofs(self):
         holders = {(name, row["message_id"]) for name, _, row in self.list_rows("inbox")}
         holders |= {(e["node"], key) for e in self.entries["stored_inbox"] for key in e["message_ids"]}
+        # An SOS is one message, whichever of its copies arrives first.
+        alert_holders = {(name, row["notice_id"]) for name, _, row in self.list_rows("sos")}
         subjects, counts = {}, Counter()
         for name, _, row in self.list_rows("outbox"):
             message_id, proof = row["message_id"], row["proof"]
@@ -145,6 +147,12 @@ class Checker:
                 continue
             recipient, signer = self.names.get(row["recipient"]), self.signers.get(proof["public_key"])
             is_lxmf = "outsider" in (self.roles[name], self.roles.get(recipient))
+            is_lxmf |= row["call_sign"] is None and row["status"] != "delivered"  # To an unknown guest.
+            notice = row.get("notice", {})
+            is_stored = (signer, message_id) in holders or (
+                signer == name
+                or (notice.get("kind") == "sos" and (signer, notice["notice_id"]) in alert_holders)
+            )
             statements = list_signed_statements(proof, message_id)
             conditions = {
                 "invalid signature": verify_proof(proof),
@@ -152,7 +160,7 @@ class Checker:
                 "proof is not bound to the id": is_lxmf or proof["signed_bytes"] in statements,
                 "proof serves two messages": subjects.setdefault((signer, proof["signed_bytes"]), message_id)
                 == message_id,
-                "signer never stored it": (signer, message_id) in holders,
+                "signer never stored it": is_stored,
                 "outsider's proof counted as delivered": (self.roles.get(recipient), row["status"])
                 != ("outsider", "delivered"),
             }
@@ -170,7 +178,7 @@ class Checker:
         notices = Counter(
             (name, disk, row["notice"]["notice_id"], row["notice"]["kind"], row["sender"])
             for name, disk, row in self.list_rows("inbox")
-            if row.get("notice")
+            if row.get("notice") and not (row["notice"]["kind"] == "team" and row["is_to_command"])
         )
         for (name, _, message_id, *kind), count in (counts + events + notices).items():
             if count > 1:
@@ -231,11 +239,20 @@ class Checker:
     def is_failure_expected(self, send):
         return False
 
+    def was_single_copy_lost(self, name, disk):
+        """Return whether `disk` was replaced while its coordinator reported single copies."""
+        last = next(s for s in reversed(self.entries["sample"]) if (s["node"], s["disk"]) == (name, disk))
+        is_reported = (
+            last["incident_log"]["single_copy_entry_count"] or not last["daemon"]["is_hub_connected"]
+        )
+        return disk != self.last_disks[name] and is_reported
+
     def check_replication(self):
         """Whatever one coordinator shares at the end, all hold, and each order has one outcome."""
         inboxes, outboxes = (
             [self.get_last_rows(n, table) for n in self.current_coordinators] for table in ("inbox", "outbox")
         )
+        mailboxes = list(zip(inboxes, outboxes, strict=True))  # A coordinator can write to command too.
         proven_ids = {
             row["message_id"]
             for name, _, row in self.list_rows("outbox")
@@ -245,17 +262,24 @@ class Checker:
         }
         self.summary["proven_command_message_count"] = len(proven_ids)
         shown_ids = {key for rows in inboxes for key, row in rows.items() if row["is_to_command"]}
-        for message_id in proven_ids | shown_ids:
-            if not all(message_id in rows for rows in inboxes):
+        # The repetitions of an SOS have other ids. `check_alerts` follows its notice id.
+        alert_ids = {
+            row["message_id"]
+            for _, _, row in self.list_rows("inbox") + self.list_rows("outbox")
+            if row.get("notice", {}).get("kind") == "sos"
+        }
+        for message_id in (proven_ids | shown_ids) - alert_ids:
+            if not all(message_id in inbox or message_id in outbox for inbox, outbox in mailboxes):
                 self.add_violation("log", "", message_id, "a message to command is missing at a coordinator")
-        replica_names = defaultdict(set)
-        for name, _, row in self.list_rows("outbox"):
-            if name in self.current_coordinators and row["is_shared"]:
-                replica_names[row["message_id"]].add(name)
+        replicas = defaultdict(set)
+        for name, disk, row in self.list_rows("outbox"):
+            is_order = row["is_shared"] and row["call_sign"] != "command"
+            if name in self.current_coordinators and is_order:
+                replicas[row["message_id"]].add((name, disk))
         outcomes = Counter()
-        for message_id, names in replica_names.items():
+        for message_id, disks in replicas.items():
             statuses = {rows.get(message_id, {"status": "missing"})["status"] for rows in outboxes}
-            if statuses == {"missing"} and len(names) == 1:
+            if statuses == {"missing"} and len(disks) == 1 and self.was_single_copy_lost(*min(disks)):
                 statuses = {"lost with its only disk"}
             elif len(statuses) > 1 or statuses == {"missing"}:
                 self.add_violation("order", "", message_id, f"the coordinators report {statuses}")
@@ -290,14 +314,22 @@ class Checker:
                 yield start_s, shown_s - start_s
 
     def get_alert_start_s(self, send):
-        """Return the time from which a starting coordinator must show the alert of `send`."""
-        return send["at_s"]
+        """Return when command first had the alert of `send`. No time is promised for the radio."""
+        samples = (s for s in self.entries["sample"] if s["node"] in self.coordinators)
+        notice_id = send["response"]["notice_id"]
+        return next((s["at_s"] for s in samples if s["changes"]["sos"].get(notice_id)), math.inf)
 
     def check_alert_states(self, send, notice_id):
         """The final state follows from the confirmed answers, apart from one that has no proof yet."""
         names = send["node"], *self.current_coordinators
         alerts = {name: self.get_last_rows(name, "sos").get(notice_id, {}) for name in names}
         states = {name: alert.get("state") for name, alert in alerts.items()}
+        is_pending = all(
+            item["status"] == "pending" for item in alerts[send["node"]].get("deliveries", [{"status": None}])
+        )
+        if is_pending and not any(map(states.get, self.current_coordinators)):
+            self.notes[notice_id] = f"the SOS of {send['node']} is still pending, and no coordinator has it"
+            return
         expected_states = dict.fromkeys(names, "open")
         for entry in self.entries["response"]:
             if entry["path"].startswith(f"/sos/{notice_id}/") and entry["code"] == 200:
@@ -330,6 +362,9 @@ class Checker:
                         detail = f"alert of {send['node']} shown after {delay_s:.0f} s"
                         self.add_violation("SOS", name, f"{notice_id} {start_s}", detail, start_s)
             self.check_alert_states(send, notice_id)
+            self.summary.setdefault("sos_arrivals_s", {})[send["node"]] = round(
+                self.get_alert_start_s(send) - send["at_s"], 1
+            )
         self.summary["sos_delays_s"] = sorted(delays_s)
 
     def list_void_names(self, at_s):

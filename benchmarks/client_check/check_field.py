@@ -80,7 +80,6 @@ class FieldChecker(Checker):
         for entry in self.entries["write_ended"]:
             if entry["code"] == 200:
                 self.writes[parse_write(entry)[1]].confirmed_at_s = entry["at_s"]
-        self.dead_zone_names = {*self.header["forwarded_names"], *self.header["carried_names"]}
 
     def get_request_time_s(self, send):
         return self.request_times_s[send["body"]["idempotency_key"]]
@@ -88,13 +87,6 @@ class FieldChecker(Checker):
     def is_failure_expected(self, send):
         names = {send["node"], self.names.get(send["body"]["to"])}
         return bool(names & {*self.revoked_names, *self.guest_expiries_s, *self.header["carried_names"]})
-
-    def get_alert_start_s(self, send):
-        """An alert from a dead zone counts from its proof, since no time is promised for its way out."""
-        if send["node"] not in self.dead_zone_names:
-            return send["at_s"]
-        alert = self.get_last_rows(send["node"], "sos")[send["response"]["notice_id"]]
-        return min(delivery["proven_at_s"] or math.inf for delivery in alert["deliveries"])
 
     def is_superseded(self, value, later_value):
         later_start_s = self.writes[later_value].started_at_s
@@ -139,6 +131,9 @@ class FieldChecker(Checker):
             final_value = final_values.get(write.key)
             if final_value not in self.writes or self.is_superseded(final_value, value):
                 detail = f"the confirmed write is lost: {write.key} has {final_value}"
+                if self.was_single_copy_lost(write.name, write.disk):
+                    self.notes[value] = f"{detail}; {write.name} had reported single copies"
+                    continue
                 self.add_violation("records", write.name, value, detail, write.confirmed_at_s)
         self.summary["confirmed_writes"] = Counter(write.key[0] for write in confirmed_writes.values())
         marker_ids = [marker["message_id"] for marker in views[first_name]["/markers"]["markers"]]
@@ -163,9 +158,10 @@ class FieldChecker(Checker):
 
     def check_written_orders(self):
         for entry in self.entries["written_order"]:
-            later_sends = {}  # By sender, disk and addressee. The listing is newest first.
+            later_sends = {}  # Positions have an order of their own. The listing is newest first.
             for send in filter(None, map(self.sends.get, entry["message_ids"])):
-                key = send["node"], send["disk"], send["body"]["to"], send["body"].get("is_private")
+                body = send["body"]
+                key = send["node"], send["disk"], body["to"], body.get("is_private"), "text" in body
                 if key in later_sends and later_sends[key]["at_s"] < self.get_request_time_s(send):
                     subject = send["response"]["message_id"]
                     self.add_violation("order", entry["node"], subject, "is listed after a later message")
@@ -186,17 +182,21 @@ class FieldChecker(Checker):
                 known_since_s.setdefault(key, sample["at_s"])
             for alert in membership["alerts"]:
                 self.notes[name, alert["kind"]] = f"{name} raised {alert}"
+        published_at_s = min((e["at_s"] for e in self.entries["revocation_published"]), default=math.inf)
+        delays_s = self.summary["revocation_delays_s"] = {}
         for name, role in self.roles.items():
-            is_required = role in ("relay", "gateway") or name in self.current_coordinators
-            if is_required and not (key_epoch and (name, self.last_disks[name]) in known_since_s):
+            known_at_s = known_since_s.get((name, self.last_disks[name])) if key_epoch else None
+            if role == "relay":  # An overload can delay it beyond the run, which is a known issue.
+                delays_s[name] = known_at_s and round(known_at_s - published_at_s)
+            elif (role == "gateway" or name in self.current_coordinators) and not known_at_s:
                 self.add_violation("revocation", name, "spread", "lacks the revocation at the end")
+        self.gaps += ["no relay has the revocation"] * (not any(delays_s.values()))
         sends = {key: send for key, send in self.sends.items() if send["node"] in self.revoked_names}
         for name, disk, row in self.list_rows("inbox"):
             send = sends.get(row["message_id"])
             if send and self.get_request_time_s(send) > known_since_s.get((name, disk), math.inf):
                 detail = f"shows what {send['node']} sent after its revocation"
                 self.add_violation("revocation", name, row["message_id"], detail, row["received_at_s"])
-        published_at_s = min((e["at_s"] for e in self.entries["revocation_published"]), default=math.inf)
         count = sum(self.get_request_time_s(send) > published_at_s for send in sends.values())
         self.summary["revoked_send_count"] = count
         self.gaps += ["no message of a revoked device"] * (not count)

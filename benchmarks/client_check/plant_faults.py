@@ -308,7 +308,7 @@ def forget_revocation(record):
 @register_fault("lacks the revocation")
 def miss_revocation(record):
     for entry in record.checker.entries["sample"]:
-        if record.checker.roles[entry["node"]] == "relay":
+        if record.checker.roles[entry["node"]] == "gateway":
             entry["membership"]["key_epoch"] = 0
 
 

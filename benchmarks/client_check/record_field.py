@@ -92,7 +92,9 @@ class FieldWorkload(Workload):
 
     def create_card(self, name):
         path = self.directory / f"{name}.key"
-        output = subprocess.check_output([*RIDGEMESH, "card", path, f"Visitor {name}"], text=True)
+        output = subprocess.check_output(
+            [*RIDGEMESH, "card", path, f"Visitor {name}"], text=True, stderr=subprocess.DEVNULL
+        )
         self.identities[name] = Identity(read_key_file(path, "identity"))
         return next(word for word in output.split() if word.startswith("RIDGEMESH-CARD"))
 
@@ -193,8 +195,9 @@ class FieldWorkload(Workload):
 
     async def move_carrier(self):
         """It is never in range of a gateway and of `CARRIED_NAMES` at once."""
+        visit_s = 200 if self.options.frequencies > 1 else 70  # It searches for a cell first.
         while True:
-            for neighbors, duration_s in (CARRIED_NAMES, 70), (self.list_names("gateway")[-1:], 90):
+            for neighbors, duration_s in (CARRIED_NAMES, visit_s), (self.list_names("gateway")[-1:], 110):
                 await asyncio.sleep(5)
                 self.set_links(CARRIER, [RadioLink(CARRIER, name, *STRONG_LINK) for name in neighbors])
                 await asyncio.sleep(duration_s)
@@ -251,7 +254,7 @@ class FieldWorkload(Workload):
             routes = [(name, "command")] * 3 + [(coordinator, name)] * 2 + [(name, other), (other, name)]
             sender, recipient = random.choice(routes)
             fields = {"is_private": False} if sender == coordinator else {}
-            if name not in self.off_duty_names:
+            if name not in self.off_duty_names and sender != recipient:
                 self.start_task(self.send_repeated_message(sender, recipient, text=text, **fields))
             await asyncio.sleep(random.uniform(10, 30))
 

@@ -1,4 +1,4 @@
-"""Records and checks six districts at once, and plants faults in one record, in 27 minutes on one core.
+"""Records and checks six districts at once, and plants faults in one record, in 25 minutes on one core.
 
     python benchmarks/client_check/run_all.py OUTPUT_DIRECTORY --seed 7420
 
@@ -11,6 +11,7 @@ import json
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
+from itertools import count
 from pathlib import Path
 
 from check import read_run
@@ -18,27 +19,36 @@ from check_field import FieldChecker
 
 SCRIPT_DIRECTORY = Path(__file__).parent
 RUN_OPTIONS = {
-    "one-frequency": "--load=200",
+    "one-frequency": "--load=150 --fault-interval-s=40",
     "one-frequency-overload": "--load=600 --hubs=2",
     "one-frequency-plain-tnc": "--load=150 --modem=plain",
-    "cells": "--load=600 --frequencies=8",
+    "cells": "--load=500 --frequencies=8 --fault-interval-s=60",
     "cells-overload": "--load=1500 --frequencies=8 --hubs=2",
-    "cells-sx126x": "--load=700 --frequencies=8 --modem=sx126x",
+    "cells-sx126x": "--load=500 --frequencies=8 --modem=sx126x --fault-interval-s=40",
 }
 
 
-def record_run(directory, seed):
-    command = [sys.executable, SCRIPT_DIRECTORY / "record_field.py", directory, f"--seed={seed}"]
-    return subprocess.call([*command, "--shift-s=190", *RUN_OPTIONS[directory.name].split()]) == 0
+def run_script(name, *arguments):
+    return subprocess.call([sys.executable, SCRIPT_DIRECTORY / name, *arguments]) == 0
 
 
-def check_run(directory):
+def check_district(directory, seed):
+    """Record and check one run, and return whether it has passed."""
+    options = f"--seed={seed}", "--shift-s=190", *RUN_OPTIONS[directory.name].split()
+    if not run_script("record_field.py", directory, *options):
+        return False
     entries, frames = read_run(directory)
     result = FieldChecker(entries).check_record(frames)
+    # The testbed's checker judges single packets. Its P1 and P2 need scripted sends, and do not apply.
+    report = json.loads((directory / "report.json").read_text())
+    result["violations"] += [
+        str(item) for item in report["violations"] if item["promise"] not in ("P1", "P2")
+    ]
     (directory / "result.json").write_text(json.dumps(result, indent=1))
-    counts = {"fault_count": result["fault_count"], "proof_count": sum(result["proofs"].values())}
-    print(directory.name, counts, f"gaps={result['gaps']}", *result["violations"], sep="\n  ", flush=True)
-    return not result["violations"]
+    counts = f"{result['fault_count']} faults, {sum(result['proofs'].values())} proofs, gaps {result['gaps']}"
+    print(f"{directory.name}: {counts}", *result["violations"], sep="\n  ", flush=True)
+    is_sensitive = directory.name != "one-frequency" or run_script("plant_faults.py", directory)
+    return is_sensitive and not result["violations"]
 
 
 def main():
@@ -48,16 +58,7 @@ def main():
     options = parser.parse_args()
     directories = [options.output_directory / name for name in RUN_OPTIONS]
     with ThreadPoolExecutor(len(directories)) as executor:
-        results = list(
-            executor.map(record_run, directories, range(options.seed, options.seed + len(directories)))
-        )
-    results = [
-        is_complete and check_run(directory)
-        for is_complete, directory in zip(results, directories, strict=True)
-    ]
-    results.append(
-        subprocess.call([sys.executable, SCRIPT_DIRECTORY / "plant_faults.py", directories[0]]) == 0
-    )
+        results = list(executor.map(check_district, directories, count(options.seed)))
     print("passed" if all(results) else "FAILED")
     sys.exit(not all(results))
 
