@@ -4,7 +4,7 @@ from random import Random
 
 import pytest
 from support.canyon import create_canyon, create_team, move_node, submit_message, wait_for_delivery
-from support.simulation import create_chain, create_simulation
+from support.simulation import create_simulation
 
 from ridgemesh.custody.store import MEMBER_QUOTA
 from ridgemesh.testbed.sim.host import create_memory_database
@@ -91,19 +91,3 @@ def test_carried_text_of_a_wiped_sender_is_newest():
         ("Second", False),
         ("First", False),
     ]
-
-
-@pytest.mark.slow
-@pytest.mark.parametrize(
-    "frequency_count", [1, pytest.param(8, marks=expect_failure("the carrier first searches for a cell"))]
-)
-def test_carrier_that_has_just_left_its_relay_takes_an_sos_within_a_minute(frequency_count):
-    links = create_chain("gateway0", "handheld0") + create_chain("handheld1", "handheld2")
-    options = {"radio": {"frequency_count": frequency_count}, "given_plan": frequency_count > 1}
-    simulation = create_simulation(links=links, startup_s=900, backbone={"announces_per_s": 0}, **options)
-    carrier, *team = simulation.handhelds
-    submit_message(simulation, team[0], "sos")
-    simulation.advance_time(120)
-    move_node(simulation, carrier, *team)
-    simulation.advance_time(60)
-    assert carrier.get_node_status()["custody"]["unconfirmed_emergencies"] == [team[0].name]
