@@ -422,6 +422,8 @@ def read_run(directory):
         [json.loads(line) for line in (directory / f"{name}.jsonl").read_text().splitlines()]
         for name in ("record", "trace")
     )
+    if not any(entry["kind"] == "end" for entry in entries):
+        sys.exit(f"the record in {directory} is incomplete")
     return entries, [event for event in trace if event["event"] == "transmitted"]
 
 

@@ -195,9 +195,8 @@ class FieldWorkload(Workload):
 
     async def move_carrier(self):
         """It is never in range of a gateway and of `CARRIED_NAMES` at once."""
-        visit_s = 200 if self.options.frequencies > 1 else 70  # It searches for a cell first.
         while True:
-            for neighbors, duration_s in (CARRIED_NAMES, visit_s), (self.list_names("gateway")[-1:], 110):
+            for neighbors, duration_s in (CARRIED_NAMES, 80), (self.list_names("gateway")[-1:], 110):
                 await asyncio.sleep(5)
                 self.set_links(CARRIER, [RadioLink(CARRIER, name, *STRONG_LINK) for name in neighbors])
                 await asyncio.sleep(duration_s)
