@@ -45,7 +45,6 @@ _SILENCE_S, _TEST_SCAN_INTERVAL_S, _DEAF_SCAN_INTERVAL_S = 60.0, 6.0, 40.0
 _DEAF_PRICE = 30.0
 _UNPLANNED_PERIOD_S = 15.0  # Until the first poll states the period.
 _UNPLANNED_PATH_COST = 1.0
-_UNPLANNED_UTILIZATION = 0.6  # Measuring takes minutes, and a cell that seems idle meanwhile draws a crowd.
 # A modem is too slow for slots if none of its first frames has ended within this time of the expected end.
 _TIMED_FRAME_COUNT, _FRAME_DELAY_MAX_S = 48, 0.05
 _PROBE_FRAME_INTERVAL = 8  # These frames skip carrier sense, which can delay all others on a busy channel.
@@ -306,7 +305,6 @@ class RelayCellAccess(SwitchingAccess):
             parent_frequency=header.frequency,
             appointment=Appointment(context.own_address, 0, 0),
             path_cost=header.price + _UNPLANNED_PATH_COST,
-            utilization=_UNPLANNED_UTILIZATION,
             is_standby=True,
         )
 
