@@ -20,10 +20,9 @@ from ridgemesh.radio.access.cells.switch import (
     SEARCH_INTERVAL_MIN_S,
     AccessMode,
     SwitchingAccess,
-    order_frequencies,
 )
 from ridgemesh.radio.access.interface import RadioParts
-from ridgemesh.radio.wire.cell_headers import CellAnnouncement, CellHeader, PollHeader
+from ridgemesh.radio.wire.cell_headers import CellAnnouncement, CellHeader
 from ridgemesh.radio.wire.frame import Frame
 
 _ANNOUNCEMENT_LEAD_S = 110.0
@@ -276,18 +275,11 @@ class RelayCellAccess(SwitchingAccess):
         return frequencies
 
     def _list_search_frequencies(self, now_s: float) -> list[int]:
-        """Its neighbors' frequencies come first and twice, since a busy relay can be silent for a whole step.
-
-        On standby, congestion explains a silent parent more often than a missed start does.
-        """
-        plan, context = self._get_due_plan(), self._parts.context
+        """On standby, congestion explains a silent parent more often than a missed start does."""
+        plan = self._get_due_plan()
         if plan and plan.is_standby and plan.parent and self._station.router.has_uplink:
             return [plan.parent_frequency]
-        count, mask = context.parameters.frequency_count, plan.neighbor_frequency_mask if plan else 0
-        frequencies = context.random.sample(range(count), count)
-        known = [frequency for frequency in frequencies if mask >> frequency & 1]
-        others = [frequency for frequency in frequencies if frequency not in known]
-        return order_frequencies(self._list_likely_frequencies(now_s), 2 * known + others)
+        return super()._list_search_frequencies(now_s)
 
     def _start_search(self, now_s: float) -> None:
         self._failed_parent = 0
@@ -295,7 +287,7 @@ class RelayCellAccess(SwitchingAccess):
             self._set_parent(0, now_s)
         super()._start_search(now_s)
 
-    def _improvise_plan(self, parent: int, header: CellHeader | PollHeader | CellAnnouncement) -> RelayPlan:
+    def _improvise_plan(self, parent: int, header: CellHeader | CellAnnouncement) -> RelayPlan:
         """Return a plan of version 0, on a frequency that neither contention nor a known neighbor uses."""
         context, mask = self._parts.context, self._heard_frequency_mask
         frequencies = [
@@ -316,7 +308,7 @@ class RelayCellAccess(SwitchingAccess):
             is_standby=True,
         )
 
-    def _join_parent(self, parent: int, header: CellHeader | PollHeader, now_s: float) -> None:
+    def _join_parent(self, parent: int, header: CellHeader, now_s: float) -> None:
         plan = self._get_due_plan() or self._improvise_plan(parent, header)
         if parent != plan.parent:
             children = tuple(visit for visit in plan.children if visit.child != parent)
@@ -376,13 +368,11 @@ class RelayCellAccess(SwitchingAccess):
         self, frame: Frame, data: bytes, margin_db: float | None, now_s: float
     ) -> None:
         header, self._received_s, self.is_deaf = frame.header, now_s, False
-        if isinstance(header, CellHeader | PollHeader | CellAnnouncement):
+        if isinstance(header, CellHeader | CellAnnouncement):
             if header.frequency >= self._parts.context.parameters.frequency_count:
                 return
             self._heard_frequency_mask |= 1 << header.frequency
-        if isinstance(header, CellHeader | PollHeader) and self._is_parent_candidate(
-            frame, header, margin_db, now_s
-        ):
+        if isinstance(header, CellHeader) and self._is_parent_candidate(frame, header, margin_db, now_s):
             self._join_parent(frame.sender, header, now_s)
         if frame.advertisement and frame.advertisement.has_uplink:
             self._uplink_heard_s = now_s
@@ -407,7 +397,7 @@ class RelayCellAccess(SwitchingAccess):
             self.schedule_start(header.delay_s, now_s)
 
     def _is_parent_candidate(
-        self, frame: Frame, header: CellHeader | PollHeader, margin_db: float | None, now_s: float
+        self, frame: Frame, header: CellHeader, margin_db: float | None, now_s: float
     ) -> bool:
         assert frame.advertisement is not None
         router, plan = self._station.router, self._get_due_plan()
@@ -421,10 +411,7 @@ class RelayCellAccess(SwitchingAccess):
         if router.tree.find_path(frame.sender):  # A relay below this one has not noticed the loss yet.
             return False
         is_selective = now_s < self._search_start_s + _SELECTIVE_SEARCH_S
-        is_cheap = header.price <= _JOIN_PRICE_MAX or (
-            plan is not None and frame.sender == plan.backup_parent
-        )
-        is_good = is_cheap and (margin_db is None or margin_db >= _JOIN_MARGIN_DB)
+        is_good = (margin_db is None or margin_db >= _JOIN_MARGIN_DB) and header.price <= _JOIN_PRICE_MAX
         return is_good or not is_selective
 
     def get_status(self, now_s: float) -> dict[str, Any]:
