@@ -47,3 +47,16 @@ About 300 generated variants of a roster (.csv and .xlsx), a site list, `config.
 | Empty or space-separated KML coordinates, or Esri JSON | An error that named another cause |
 
 A shape that mixes an area and a line still keeps only the area.
+
+## The lowest dependency versions
+
+An installation resolves to the newest versions, so nothing had run the lower bounds in `pyproject.toml`. `uv pip install --resolution lowest-direct` showed four wrong ones:
+
+| Version | Failure | Bound now |
+| --- | --- | --- |
+| microdot 2.5.0 | No node started: `start_server` lacks `start_serving`. | 2.6 |
+| shapely 2.0.0 | The test of a simplified outline measured an error of 4 km. 2.0.1 to 2.0.6 were not tried. | 2.0.7 |
+| defusedxml 0.7.0 | Truncated XML raised an exception of another class, which nothing caught. | 0.7.1 |
+| click 8.1.0 | Only tests failed, because its runner mixes the two output streams. | 8.2 |
+
+With those bounds, the demo ran, and so did the quick tests of the daemon, the command line, provisioning, cryptography, the backbone, nodes and upgrades. One of them expects another error text than msgpack 1.0.0 gives.
