@@ -15,11 +15,12 @@ from ridgemesh.radio.access.cells.sweep import BroadcastSweep
 from ridgemesh.radio.access.cells.switch import AccessMode
 from ridgemesh.radio.access.interface import RadioParts
 from ridgemesh.radio.link.queue import EntryState
+from ridgemesh.radio.wire.cell_headers import ResponseHeader
 from ridgemesh.radio.wire.frame import Frame
 
 # Handhelds that wait for the same frame to end would collide. The one with the cell has the least time.
 _CELL_PERSISTENCE, _PERSISTENCE = 255, 39
-_EXPEDITED_CONTENTION_S = 8.0
+_EXPEDITED_CONTENTION_S, _EXPEDITED_EMERGENCY_S = 8.0, 120.0
 _EXPEDITED_DWELL_S = 5.5  # It contains a whole cell frame or poll of most relays.
 
 
@@ -93,7 +94,32 @@ class VisitingCellAccess(HandheldCellAccess):
         return due_s if due_s == math.inf else max(due_s, self._modem.free_s, self._contention_end_s)
 
     def _is_expedited(self, now_s: float) -> bool:
-        return now_s < self.expedited_until_s and bool(self._table.cells)
+        """One frame of a visiting relay gives a route, and ends custody's requests, but is no cell."""
+        has_emergency = self._parts.link.emergency_due_s < math.inf
+        return now_s < self.expedited_until_s + _EXPEDITED_EMERGENCY_S * has_emergency and bool(
+            self._table.cells
+        )
+
+    def _list_likely_frequencies(self, now_s: float) -> list[int]:
+        """A carrier often returns to where it last had a cell, however long ago that was."""
+        frequencies = super()._list_likely_frequencies(now_s)
+        if frequencies or not self._is_expedited(now_s):
+            return frequencies
+        cells = sorted(
+            self._table.cells.values(), key=lambda cell: self._table.compute_cost(cell, cell.heard_s)
+        )
+        return [cell.frequency for cell in cells]
+
+    def _receive_scheduled_frame(
+        self, frame: Frame, data: bytes, margin_db: float | None, now_s: float
+    ) -> None:
+        """A relay that answers a poll has its cell on another frequency, which the search tries next."""
+        super()._receive_scheduled_frame(frame, data, margin_db, now_s)
+        cell = self._table.cells.get(frame.sender) if isinstance(frame.header, ResponseHeader) else None
+        if cell and self._mode is AccessMode.SEARCH and self._is_expedited(now_s):
+            self._search_frequencies = bytes([cell.frequency]) + self._search_frequencies.lstrip(
+                bytes([cell.frequency])
+            )
 
     def _schedule_search(self, now_s: float) -> None:
         super()._schedule_search(now_s)
