@@ -140,6 +140,8 @@ class CoordinatorNode(BackboneEndpointNode):
             self._query_mesh_time(now_s, _PERIODIC_MESH_QUERY_COUNT)
         self.replica.handle_timer(now_s)
         self._transport.handle_timer(now_s)
+        if load_per_hour := self.messenger.broadcasts.take_proof_load_per_hour():
+            self.planner.announce_load(load_per_hour, now_s)
         self.planner.handle_timer(now_s)
         self.updater.handle_timer(now_s)
         self._updates.handle_timer(now_s)

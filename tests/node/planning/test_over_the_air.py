@@ -7,6 +7,7 @@ import pytest
 from support.simulation import call_node, create_chain, create_simulation
 
 from ridgemesh.cli.network import _format_router
+from ridgemesh.incident.groups import GroupService
 from ridgemesh.messaging.model import MessageStatus
 from ridgemesh.node.factory import create_node
 from ridgemesh.node.planning import demand
@@ -254,3 +255,19 @@ def test_handheld_that_cannot_retune_gets_a_cell_on_its_frequency(monkeypatch, b
         district.advance_time(2000)
     assert list_modes(district) == ["cell"] * 4
     district.assert_promises_kept()
+
+
+@pytest.mark.slow
+def test_callout_in_a_quiet_district_is_proven_in_cells():
+    links = [*create_chain("gateway0", "relay0"), *create_chain("gateway1", "relay1")]
+    links += [link for index in range(60) for link in create_chain(f"relay{index % 2}", f"handheld{index}")]
+    district = create_simulation(
+        links=links, radio={"frequency_count": 8}, startup_s=900, backbone={"announces_per_s": 0}
+    )
+    assert set(list_modes(district)) == {"contention"}
+    coordinator = district.coordinators[0]
+    service = GroupService(coordinator.node.messenger)
+    call_node(coordinator, lambda now_s: service.send_group_message(None, "Muster", now_s, is_callout=True))
+    # The proof window of contention would be 300 s.
+    district.wait_until(lambda: not coordinator.node.messenger.bundler.pending_count, 240)
+    assert set(list_modes(district)) == {"cell"}

@@ -159,6 +159,18 @@ def test_surge_starts_cells_before_the_mean_load_shows_it(interval_s, is_started
     assert district.has_started is is_started
 
 
+@pytest.mark.parametrize("author", ["first", "second"])
+@pytest.mark.parametrize(("load_per_hour", "is_started"), [(4800, True), (240, False)])
+def test_expected_proofs_start_cells_after_the_first_copies_of_a_broadcast(author, load_per_hour, is_started):
+    district = ReportingDistrict(load_per_hour=100)
+    district.advance_time(602)
+    district.planners[getattr(district, author)].announce_load(load_per_hour, district.now_s)
+    district.advance_time(20)
+    assert not district.has_started
+    district.advance_time(10)
+    assert district.has_started is is_started
+
+
 def test_only_the_lowest_coordinator_plans_and_a_steady_district_gets_no_further_order():
     district = create_planned_district()
     assert {sender for sender, _, _ in district.orders} == {district.first}

@@ -80,6 +80,7 @@ _PROOF_INTERVAL_S = 3.0
 _PROOF_RANGE = (0.07, 1.0)  # The start of the window is left to the broadcast's first copies.
 # Of the window. An earlier repair would mostly duplicate a proof that waits in a busy tree.
 _REPAIR_DELAY_SHARE = 0.75
+_QUIET_CELL_FACTOR = 0.67  # Cells that start after a broadcast have little other traffic.
 _EXPIRY_MIN_S = 2 * _PROOF_WINDOW_BASE_S * (1 + _REPAIR_DELAY_SHARE)
 _PROOF_WINDOW_MAX_S = 450.0  # A large group is spread over many cells, unless a handheld gets the proofs.
 
@@ -116,6 +117,7 @@ class _HeldProof(NamedTuple):
     due_s: float
     packet: Packet
     order_request: tuple[Member, bytes] | None = None  # The sender and message id, for an order status.
+    window_share: float = 0.0  # The network's `answer_window_share` that `due_s` assumes, if any.
 
 
 @dataclass(slots=True)
@@ -143,6 +145,7 @@ class Broadcaster:
         self._repetitions: dict[Broadcast, _Repetition] = {}
         self._held_proofs: list[_HeldProof] = []  # After a restart, unicast repair replaces these.
         self._accepted_payload = b""
+        self._proof_load_per_hour = 0.0
         self._group_message_sent_s = -math.inf
         self._listed_times_s = deque([-math.inf] * _LISTED_BURST_COUNT, _LISTED_BURST_COUNT)
         self.unverified_payloads: OrderedDict[bytes, None] = OrderedDict()  # A roster update may verify them.
@@ -232,6 +235,8 @@ class Broadcaster:
 
     def record_copies(self, broadcast: Broadcast, messages: Sequence[OutboxMessage], sent_s: float) -> None:
         """Repeat `broadcast`, first sent at `sent_s`, while many of its `messages` have no proof."""
+        if broadcast not in self._repetitions:
+            self._proof_load_per_hour += 3600 * len(broadcast.recipients) / broadcast.proof_window_s
         repetition = self._repetitions.setdefault(broadcast, _Repetition(sent_s + REPEAT_INTERVAL_S, sent_s))
         if any(isinstance(message.content, Notice) for message in messages):
             self._group_message_sent_s = max(self._group_message_sent_s, sent_s)
@@ -239,6 +244,11 @@ class Broadcaster:
             message.message_id for message in messages if message.recipient in broadcast.recipients
         ]
         self.timer_s = min(self.timer_s, repetition.due_s)
+
+    def take_proof_load_per_hour(self) -> float:
+        """Return the expected rate of the proofs of all broadcasts since the previous call."""
+        load_per_hour, self._proof_load_per_hour = self._proof_load_per_hour, 0.0
+        return load_per_hour
 
     def resend_broadcasts(self, offered_after_s: float, now_s: float) -> None:
         """Send again what an outage may have lost. A gateway ignores a broadcast that it has just had."""
@@ -310,8 +320,10 @@ class Broadcaster:
         if status := create_order_status(context, message_id, key_ages):
             packet = create_record_packet(context, sender, status, False)
         if not (status and key_ages.find_author_to_query(message_id)):  # The repair starts that query.
-            due_s = now_s + _compute_delay_s(message_id, window_s * context.network.answer_window_share)
-            self._held_proofs.append(_HeldProof(due_s, packet, (sender, message_id) if status else None))
+            share = context.network.answer_window_share
+            due_s = now_s + _compute_delay_s(message_id, window_s * share)
+            order_request = (sender, message_id) if status else None
+            self._held_proofs.append(_HeldProof(due_s, packet, order_request, share))
             self._update_timer()
 
     def receive_presence_query(self, payload: bytes, now_s: float) -> None:
@@ -361,6 +373,8 @@ class Broadcaster:
 
     def handle_timer(self, now_s: float) -> list[Packet]:
         """Repeat the broadcasts that are due, and return the proofs that are due."""
+        if self._held_proofs:
+            self._shorten_delays(self._context.network.answer_window_share, now_s)
         if now_s < self.timer_s:
             return []
         for broadcast, repetition in list(self._repetitions.items()):
@@ -370,6 +384,14 @@ class Broadcaster:
         self._held_proofs = [proof for proof in self._held_proofs if proof.due_s > now_s]
         self._update_timer()
         return due_proofs
+
+    def _shorten_delays(self, share: float, now_s: float) -> None:
+        """Scale the remaining delays to a lower `share`. A broadcast can precede the start of cells."""
+        for index, proof in enumerate(self._held_proofs):
+            if share < proof.window_share:
+                due_s = now_s + (proof.due_s - now_s) * _QUIET_CELL_FACTOR * share / proof.window_share
+                self._held_proofs[index] = proof._replace(due_s=due_s, window_share=share)
+                self._update_timer()
 
     def _refresh_packet(self, proof: _HeldProof) -> Packet:
         """Return the packet of `proof`. The ages in an order status must include the time that it was held.

@@ -1,5 +1,7 @@
 """Whether a district's load needs cells. Contention has a third of their latency, and is silent when idle."""
 
+import math
+
 from ridgemesh.node.planning.table import SurveyTable
 
 # Of one tree, and the mean of all. Below these, contention keeps up.
@@ -13,13 +15,20 @@ _IDLE_LOAD_SHARE = 0.7
 # backlog of an overload slowly, so the averaged loads are too late. The count of 1,000 an hour is 4 ± 1.5.
 _SURGE_COUNT_MIN, _SURGE_COUNT_PER_GATEWAY = 12, 1.25
 _DENSE_SURGE_COUNT = 5
+_BROADCAST_S = 22.0  # The announcements of cells would collide with the first copies of a broadcast.
 
 
 class DemandMonitor:
     def __init__(self, now_s: float) -> None:
         self.is_needed = False
         self.load_per_hour = 0
+        self._expected_load_per_hour, self._expected_s = 0, math.inf
         self.idle_s = self._busy_s = now_s  # When cells were last unnecessary, and the load last high.
+
+    def expect_load(self, load_per_hour: int, now_s: float) -> None:
+        """Add the rate of a broadcast's proofs to one later observation."""
+        self._expected_load_per_hour += load_per_hour
+        self._expected_s = min(self._expected_s, now_s + _BROADCAST_S)
 
     def observe_loads(self, table: SurveyTable, has_cells: bool, now_s: float) -> None:
         loads = table.list_loads_per_hour(now_s)
@@ -28,7 +37,11 @@ class DemandMonitor:
         total_limit = DENSE_START_LOAD_PER_HOUR if table.is_dense else total_limit
         surge_limit = max(_SURGE_COUNT_PER_GATEWAY * len(loads), _SURGE_COUNT_MIN)
         surge_limit = _DENSE_SURGE_COUNT if table.is_dense else surge_limit
-        load_share = max(max(loads) / START_LOAD_PER_HOUR, self.load_per_hour / total_limit)
+        total_load = self.load_per_hour
+        if now_s >= self._expected_s:
+            total_load += self._expected_load_per_hour
+            self._expected_load_per_hour, self._expected_s = 0, math.inf
+        load_share = max(max(loads) / START_LOAD_PER_HOUR, total_load / total_limit)
         is_overloaded = load_share >= 1 or table.get_surge_count(now_s) >= surge_limit
         if is_overloaded or load_share >= _IDLE_LOAD_SHARE:
             self._busy_s = now_s

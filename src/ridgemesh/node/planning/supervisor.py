@@ -35,7 +35,7 @@ START_NOTICE_S, REVISION_NOTICE_S = 20, 75
 INTERFERENCE_MAX = 0.4  # Of `CellPlan`. Above it, cells carry less than contention.
 
 _TICK_S, _STEP_INTERVAL_S = 5.0, 0.001
-_HEARTBEAT = b""
+_HEARTBEAT = b""  # Any other message between coordinators is an expected load per hour, in two bytes.
 _HEARTBEAT_INTERVAL_S = TREE_REPORT_INTERVAL_S
 _HEARTBEAT_TIMEOUT_S = 3.5 * _HEARTBEAT_INTERVAL_S
 _RETRY_INTERVAL_MIN_S, _RETRY_INTERVAL_MAX_S, _RETRY_GROWTH = 20.0, 300.0, 1.25
@@ -90,8 +90,19 @@ class PlanSupervisor:
                 self.timer_s, self._demand = now_s, DemandMonitor(now_s)
             elif self.state == "contention":
                 self.timer_s = now_s
+        elif message != _HEARTBEAT:
+            self._demand.expect_load(int.from_bytes(message[:2]), now_s)
         elif sender < self._own_address:
             self._standby_end_s = now_s + _HEARTBEAT_TIMEOUT_S
+
+    def announce_load(self, load_per_hour: float, now_s: float) -> None:
+        """Tell each possible planner the rate of a broadcast's proofs, which may need cells."""
+        if self.state != "inactive":
+            load_per_hour = min(round(load_per_hour), 0xFFFF)
+            self._demand.expect_load(load_per_hour, now_s)
+            for coordinator in list_collectors(self._roster):
+                if coordinator != self._own_address:
+                    self._send_message(coordinator, load_per_hour.to_bytes(2), now_s)
 
     def handle_timer(self, now_s: float) -> None:
         if now_s < self.timer_s:
