@@ -39,3 +39,11 @@ def test_promises_hold_under_random_faults(monkeypatch, seed):
 def test_messages_are_proven_when_a_path_exists_long_enough(monkeypatch, seed):
     delays_s = measure_connected_delays_s(run_schedule(monkeypatch, seed, 12)[0])
     assert {index: delay_s for index, delay_s in delays_s.items() if delay_s > CONNECTED_DELAY_MAX_S} == {}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="relays keep losing their parents")
+def test_messages_on_a_long_chain_are_proven_in_time_after_a_fault(monkeypatch):
+    """These were the late ones among 384 schedules. Each has a chain of five relays."""
+    for seed in 22041, 23035, 20144, 20036, 20062:
+        delays_s = measure_connected_delays_s(run_schedule(monkeypatch, seed, 12)[0])
+        assert max(delays_s.values()) <= CONNECTED_DELAY_MAX_S, f"{seed=}"
