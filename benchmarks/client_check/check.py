@@ -147,7 +147,8 @@ class Checker:
                 continue
             recipient, signer = self.names.get(row["recipient"]), self.signers.get(proof["public_key"])
             is_lxmf = "outsider" in (self.roles[name], self.roles.get(recipient))
-            is_lxmf |= row["call_sign"] is None and row["status"] != "delivered"  # To an unknown guest.
+            # A sender that lacks a guest's certificate writes to it as to an outsider: a known issue.
+            is_lxmf |= recipient in self.header.get("guest_names", ()) and row["status"] != "delivered"
             notice = row.get("notice", {})
             is_stored = (signer, message_id) in holders or (
                 signer == name

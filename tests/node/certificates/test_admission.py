@@ -370,3 +370,22 @@ def test_sos_of_a_published_member_passes_a_gateway_that_cannot_store_its_certif
     assert district.get_roster("gateway0").find_member(node.address) is None
     alerts = SosService(district.nodes["coordinator0"].node.messenger).list_alerts()
     assert [alert.message.sender for alert in alerts] == [node.address] * is_published
+
+
+UNKNOWN_ADDRESS_IS_AN_OUTSIDER = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a sender without the certificate writes to an outsider"
+)
+
+
+@pytest.mark.parametrize("is_known", [True, pytest.param(False, marks=UNKNOWN_ADDRESS_IS_AN_OUTSIDER)])
+def test_text_to_the_full_address_of_a_later_member_is_delivered(is_known):
+    district = create_district(["handheld0"])
+    district.publish_changes()
+    recipient, sender = district.start_member("handheld0"), district.nodes["handheld2"]
+    district.simulation.advance_time(120)
+    if is_known:
+        assert_text_is_delivered(district.simulation, recipient, sender)
+    message = call_node(sender, sender.node.messenger.send_message, recipient.address, "Welcome")
+    district.simulation.advance_time(300)
+    assert recipient.list_inbox_contents() == ["Welcome"]
+    assert sender.get_status(message.message_id) is MessageStatus.DELIVERED
