@@ -273,7 +273,7 @@ A model read each change that removes or alters a line of an existing test, a ri
 
 # Tests that changed with the stream log
 
-Their author lists these. Another model read the changes up to d38ca3bc, and found one lost behavior, the forged end of an SOS, which was then restored. Later changes are unreviewed. Paths are in `tests/incident/` unless they name another directory.
+Their author lists these. Another model read the changes up to d38ca3bc, and found one lost behavior, the forged end of an SOS, which was then restored. The later changes are in [the last section](#second-reading-before-the-release-of-080). Paths are in `tests/incident/` unless they name another directory.
 
 ## Deleted with their mechanism
 
@@ -309,8 +309,8 @@ Their author lists these. Another model read the changes up to d38ca3bc, and fou
 | The checker, P4 and P5 | It traces bundles and certificates, and counts `link_closed`. | Yes, at 167f001f. No existing packet kind gained an excuse. |
 | `node/memory.py` | It follows base classes, and omits two new ports like the others. | Yes |
 | `test_over_the_air.py`, `test_supervisor.py` | Frequencies must differ only within two hops. The rest follows standby plans and the new reports. | Yes. Acceptable, and weaker in two places: gateways three hops apart may share a frequency, which nothing promises otherwise, and a displaced relay gets 150 s instead of 60 s for its share, because a link is now barred only after two departures. |
-| `test_frame.py`, `test_cell_headers.py`, `test_wire.py`, `test_modems.py`, `test_sx126x.py`, `test_degrees_and_minutes.py` | They follow the new formats, the longer latency, and a coordinate form that is now accepted. | No |
-| `RADIO_STATE_BYTES_MIN` | 10,688 instead of 10,960, with the owners' table counted separately | No |
+| `test_frame.py`, `test_cell_headers.py`, `test_wire.py`, `test_modems.py`, `test_sx126x.py`, `test_degrees_and_minutes.py` | They follow the new formats, the longer latency, and a coordinate form that is now accepted. | Yes, below |
+| `RADIO_STATE_BYTES_MIN` | 10,688 instead of 10,960, with the owners' table counted separately | Yes, below |
 | `console/test_warnings.py`: `sos_without_an_uplink` | The banner may end with "It is carried by Near.", which is true once the neighbor has a copy. | Yes |
 | `certificates/test_handheld.py`: `duty_cycle_disables_custody` | The restriction is gone, so the test now forwards an SOS at 1%. | Yes |
 
@@ -363,6 +363,41 @@ It is now a default argument, as the decoder beside it already was. No assertion
 
 | Test | Change | Read by another model |
 | --- | --- | --- |
-| `test_supervisor.py`: `measured_utilization` | The other link has 3.5 dB instead of 4. The new cost takes a 4 dB link from the counts alone, so the test's precondition failed. Its assertions are unchanged. | No |
-| `test_planner.py`: `without_a_root` | The empty plan has one more empty field. | No |
+| `test_supervisor.py`: `measured_utilization` | The other link has 3.5 dB instead of 4. The new cost takes a 4 dB link from the counts alone, so the test's precondition failed. Its assertions are unchanged. | Yes, below |
+| `test_planner.py`: `without_a_root` | The empty plan has one more empty field. | Yes, below |
 | `test_cell_scheduling.py`: `probe_replaces_the_timeout` | It could drop a poll that was already on the air, and then not find it. Its assertions are unchanged. | Yes |
+
+# Second reading before the release of 0.8.0
+
+A model that wrote none of these changes read each hunk that removes a line of a test: in `tests/incident` after d38ca3bc, in the membership tests from 6adae319, and in the radio, gateway, messaging, daemon, console and testbed tests after 1995a066.
+For the changes after 09668550, it compared the syntax tree of every test, helper and part of the promise checker, across moves and renames.
+
+## Less strict
+
+| Test | Change | Verdict |
+| --- | --- | --- |
+| P3's item limits, 96c7822e | 690 and 280 became 675 and 250, while 45 static items went. | A router may hold 30 (gateway) and 15 (relay) more items than just before. The margins above the peaks, 40 and 50, are still below the 70 and 63 of 0.7.0, so the limits stay. On one frequency, a gateway measures 586 items and a relay 155, so a table of 100 is reported with only 11 and 5 to spare. |
+| `radio/test_bulk.py`, 4b7f54e7 and d74b86a5, not listed before | The wait of `later_texts_precede` doubled to 480 s. Upward bulk packets may be 120 s apart instead of 60. `take_no_room_from_texts` now tests the upward direction instead of the downward one. | The wait did not need to grow, and is restored. The interval follows slower pacing, and fails at 60 s. Downward bulk packets now count toward P5's backlog by design. None of these tests was in a release. |
+| `radio/test_cell_scheduling.py`: the standing request, 4a610d58 | It forces the utilization threshold to 0 in an idle cell, instead of loading one. | It no longer shows that a real load crosses the threshold. It gained a control, and was in no release. |
+| `radio/test_alignment.py`, 9ed1c123 | No collision at all, instead of a quarter as many, but without upward traffic | Stricter for polls. Alignment under upward requests is no longer tested. |
+| `test_command_transport.py`: `group_is_one_commit` | It turns off the answer `BUSY`. | Sound: the test itself holds the commit back. |
+| `radio/test_peer_time.py` | It runs without custody. | Sound: bundles would deliver its messages without the mesh time that it tests. |
+
+## As strict or stricter
+
+| Change | Verdict |
+| --- | --- |
+| The audit runs where the disk is, and lists the outbox (27693eab). | As strict. Message ids are unique in that table, and the listing has no filter, so it finds what a lookup did. It no longer exercises the index by id, or the inbox's paging. None of its three reports about a scripted message's outbox row had a test; each now has one. |
+| The checker's index of pending replies (fdf3c420), its count of closed links, and `TeammateHint` in P4 | As strict. The index returns the earliest match, as the search did. A hint needs a mentioned destination, like a verdict. |
+| `streams/test_replica.py`: `never_shows_an_ended_sos` | Stricter. It waits 5 s instead of 1, and has two gateways in one case, so that it fails without its mechanism. With the earlier values it passes too. |
+| `test_sos_ends.py`, `test_sos_state.py`, `test_replication.py`, `test_returning_feed.py`, `test_processes.py` | As strict. Two assertions became exact, and one expected failure passes. |
+| `test_frame.py`, `test_cell_headers.py`, `test_wire.py`, `test_modems.py`, `test_sx126x.py`, `test_planner.py` | As strict. The strategies cover the new fields and kinds. The bound on a frame's overhead excludes the new escape byte. |
+| `test_degrees_and_minutes.py` | The form that it no longer rejects is a case of `test_coordinates.py`. |
+| `RADIO_STATE_BYTES_MIN`; `measured_utilization`; `interrupted_measurement`; `long_briefing`; `loses_contacts` | As strict, for the reasons that their authors give. |
+| The rows on certificates that are not bold | As strict. Each keeps the assertion that a revoked device gets no key. The deleted tests were of deleted mechanisms. |
+| `custody/test_contacts.py`: `carried_text_is_no_recent_contact`, `carried_proof_is_no_recent_contact` | Stricter. Both expected failures pass, at two coordinators. |
+| `upgrade/test_release_incidents.py` ignores `search_start_s`. | Sound: it follows the clock, and is not stored. |
+| About 20 more tests are `slow`, and 77 are renamed. | Their bodies and cases are unchanged, and CI runs them. |
+
+The reader's own changes to the promise checker had no second reader: `record_guest`, and the lookup of a depositor's name at the time of the check. They add no exemption.
+[independent-check-release.md](independent-check-release.md#the-last-changes-to-certificates) has its review of the certificates' code.
