@@ -5,7 +5,7 @@ Each file records one design decision: the problem, the options with their numbe
 
 | Decision | Entries |
 | --- | --- |
-| What to measure, and how | [where-the-time-goes](where-the-time-goes.md), [baseline](baseline.md), [field-model](field-model.md), [simulator-speed](simulator-speed.md), [process-cluster](process-cluster.md), [promise-checker](promise-checker.md), [region](region.md), [fuzzing](fuzzing.md) |
+| What to measure, and how | [where-the-time-goes](where-the-time-goes.md), [baseline](baseline.md), [field-model](field-model.md), [simulator-speed](simulator-speed.md), [process-cluster](process-cluster.md), [promise-checker](promise-checker.md), [region](region.md), [region-limits](region-limits.md), [fuzzing](fuzzing.md) |
 | Formats and code | [formats](formats.md), [traffic-classes](traffic-classes.md), [releases](releases.md), [code-structure](code-structure.md), [validation-and-http](validation-and-http.md), [text-compression](text-compression.md) |
 | Channel access on one frequency | [contention](contention.md), [contention-model](contention-model.md), [contention-recovery](contention-recovery.md), [busy-channel](busy-channel.md), [overload](overload.md), [late-backlog](late-backlog.md), [needless-control](needless-control.md), [emergency-windows](emergency-windows.md), [emergency-latency](emergency-latency.md), [bursts-and-large-trees](bursts-and-large-trees.md), [starved-links](starved-links.md), [dense-stability](dense-stability.md), [dense-turns](dense-turns.md), [capacity-cost-of-0-5-0](capacity-cost-of-0-5-0.md) |
 | Schedules on one frequency, which lost | [channel-schedule](channel-schedule.md), [field-schedule](field-schedule.md), [schedule-repair](schedule-repair.md), [schedule-robustness](schedule-robustness.md), [direct-slots](direct-slots.md), [study-on-demand-grants](study-on-demand-grants.md), [study-slot-reservation](study-slot-reservation.md), [earlier-runs](earlier-runs.md) |

@@ -299,7 +299,7 @@ The difference shows within the first 230 s of traffic, which take about 12 CPU 
 | e8b68f97 | 2,129 |
 
 Of the commits between those, in order, these finished: 682faf48 1,823; 364969b9 1,783; 508d9f05 1,797; 058801ae 1,797; 1834f915 1,797; e0f70df5 1,427; f69ef688 2,197; 0d7d3bfc 2,197; b181a3ea 2,231.
-At 3232923b alone, the checker reported six violations; the two that I read were of a gateway's item limit (P3).
+These figures misled: [the causes](region-limits.md) were two limits that grow with the size. At 3232923b alone, the checker reported six violations; the two that I read were of a gateway's item limit (P3).
 
 ### Where the time goes
 
@@ -331,3 +331,8 @@ With IP headers and idle traffic, the hub sends 56 kB for each message at 100,00
 
 **The radio in overloaded areas is now the limit, not `command`.** The same few cells are among the worst in both modes, in both runs and in the simulator. In the first run, 250 of 361 cells had no late message, and ten had two thirds of the late ones.
 The generator's busiest senders also grow with the region: 42 handhelds had 300 to 850 messages an hour each, a fifth of all, and 39% of the late ones. On one frequency, 76% of the lost attempts were collisions.
+
+### The third run
+
+**Question.** With a coordinator's window scaled and the plan on standby ([region-limits](region-limits.md)), how many of 100,000 messages an hour are on time on real processes, on a seed that tuned nothing, and does the final code still survive the loss of a machine and a hub?
+The simulator has only four coordinators and infinitely fast hosts. The second run needed 18 cores and 160 GB for its nodes, so one machine cannot answer this. The cluster is that of the second run, for eight frequencies only.
