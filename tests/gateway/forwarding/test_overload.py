@@ -49,6 +49,18 @@ def test_starved_gateway_defers_routine_replies_behind_a_backlog(queued_bytes, i
     assert sorted(gateway.list_messages()) == [b"emergency", b"routine"]
 
 
+@pytest.mark.parametrize("is_in_cell", [False, True])
+def test_gateway_in_a_cell_takes_proofs_until_well_after_it_has_stopped_upward_messages(is_in_cell):
+    rig, gateway, handheld = create_attached_rig()
+    gateway.queued_bytes, gateway.is_starved, gateway.is_in_cell = 4000, True, is_in_cell
+    proof = Packet(PacketKind.PROOF, COORDINATOR, handheld, bytes(65))
+    for packet in proof, Packet(PacketKind.MESSAGE, COORDINATOR, handheld, b"order"):
+        rig.coordinator.transport.dispatcher.send_packet(packet, rig.now_s)
+    rig.advance_time(10)
+    assert any(packet.kind is PacketKind.PROOF for packet in gateway.radio_packets) == is_in_cell
+    assert not gateway.list_messages()
+
+
 def test_gateway_is_starved_while_its_replies_wait_for_over_two_minutes():
     mesh = create_settled_mesh(" ".join(f"g0-h{index}" for index in range(1, 6)), loss=0)
     gateway = mesh["g0"]

@@ -17,6 +17,7 @@ from ridgemesh.core.ports import RadioParameters
 from ridgemesh.core.radio_packet import PROBE_BYTES_MAX, Packet, PacketKind
 from ridgemesh.gateway.peers.attachments import CONGESTED_BACKLOG_BYTES, Attachments
 from ridgemesh.gateway.peers.messages import RETRY_DELAY_MAX_S
+from ridgemesh.radio.access.cells.backpressure import compute_root_limits
 from ridgemesh.radio.traffic import is_outsider_content
 from ridgemesh.radio.wire.proofs import list_recipients
 
@@ -57,8 +58,10 @@ class RadioBacklog:
         if packet.is_emergency:
             return False
         radio = self._attachments.radio
+        message_limit_bytes, proof_limit_bytes = self._compute_limits_bytes()
         # The limits in bytes assume a drain rate that a congested channel does not give.
-        if radio.is_starved and self._parameters.allows_overtaking and self._has_long_member_backlog():
+        is_starved = radio.is_starved and not (radio.is_in_cell and packet.kind == PacketKind.PROOF)
+        if is_starved and self._parameters.allows_overtaking and self._has_long_member_backlog():
             return True
         packets: Iterable[Packet] = radio.list_waiting_packets()
         if self._parameters.allows_overtaking:
@@ -70,8 +73,8 @@ class RadioBacklog:
             return False
         member_bytes = radio.queued_bytes - radio.queued_outsider_bytes * self._parameters.allows_overtaking
         if packet.kind == PacketKind.PROOF:
-            return member_bytes > _PROOF_BACKLOG_BYTES
-        if member_bytes > CONGESTED_BACKLOG_BYTES:
+            return member_bytes > proof_limit_bytes
+        if member_bytes > message_limit_bytes:
             return True
         waiting_bytes = sum(
             len(other.payload)
@@ -79,6 +82,14 @@ class RadioBacklog:
             if other.kind in _MESSAGE_KINDS and _classify_message(other) == _classify_message(packet)
         )
         return waiting_bytes >= _CLASS_BACKLOG_BYTES
+
+    def _compute_limits_bytes(self) -> tuple[float, float]:
+        """Return the backlogs above which coordinators' messages, and their proofs, are deferred."""
+        radio = self._attachments.radio
+        if not radio.is_in_cell:
+            return CONGESTED_BACKLOG_BYTES, _PROOF_BACKLOG_BYTES
+        limits = compute_root_limits(radio.queue_capacity_bytes)
+        return limits.coordinator_message_bytes, limits.proof_bytes
 
     def must_yield(self, packet: Packet, now_s: float) -> bool:
         """Record a coordinator's `packet`, and return whether it must leave room for upward messages."""

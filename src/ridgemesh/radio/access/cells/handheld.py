@@ -1,7 +1,7 @@
 """Channel access at a handheld that can use cells: which cell it is in, and when it listens elsewhere."""
 
 import math
-from typing import Any
+from typing import Any, NamedTuple
 
 from ridgemesh.radio.access.cells.congestion import CellCongestionControl
 from ridgemesh.radio.access.cells.demand import DemandEstimator
@@ -27,6 +27,7 @@ _IDLE_HYSTERESIS = 1.4
 _BUSY_HYSTERESIS = 2.1  # It sends its unproven messages again.
 _IDLE_PRICE_WEIGHT = 0.4  # A move that needs an update or repeats messages adds to the load.
 _STEADY_PRICE_MAX, _HYSTERESIS_PER_PRICE = 2.0, 0.25  # A higher price also varies more.
+_CONFIRMED_HYSTERESIS_SHARE = 0.7  # The gain that must remain with the new cell's current price.
 _FAILURE_COST = 0.5  # For each unacknowledged frame in a row, after the first `_FREE_FAILURE_COUNT`.
 _FREE_FAILURE_COUNT = 2
 _SCAN_SHARE = 0.25  # Of the windows in which it has no slot.
@@ -42,6 +43,14 @@ _SWEEP_DELAY_S = 8.0
 _CHANGE_DELAY_S = 1.5  # By then, the last frame of the previous plan has arrived.
 
 
+class _Move(NamedTuple):
+    """A change of cell based on a stale price. The first frame of the new cell confirms or reverts it."""
+
+    previous: SlotClient
+    gain_min: float
+    price_weight: float
+
+
 class HandheldCellAccess(SwitchingAccess):
     def __init__(self, parts: RadioParts, congestion: CellCongestionControl, now_s: float) -> None:
         super().__init__(parts, congestion, now_s)
@@ -51,6 +60,7 @@ class HandheldCellAccess(SwitchingAccess):
         self._table = CellTable(settings, context.parameters.frequency_count, context.random)
         self._sweep = BroadcastSweep(parts, self._modem)
         self._client: SlotClient | None = None
+        self._move: _Move | None = None
         self._demand = DemandEstimator()
         self._announcements: dict[int, CellAnnouncement] = {}  # By relay, until `_change_due_s`.
         self._scan_end_s = self._timeout_s = math.inf
@@ -95,7 +105,7 @@ class HandheldCellAccess(SwitchingAccess):
             self._attach(relay, now_s)
 
     def _attach(self, relay: int, now_s: float) -> None:
-        cell = self._table.cells[relay]
+        cell, self._move = self._table.cells[relay], None
         if not (self._client and self._client.relay == relay and self._mode is not AccessMode.CONTENTION):
             failure_count = self._client.failure_count // 2 if self._client else 0  # Others may move too.
             self._client = SlotClient(
@@ -184,7 +194,21 @@ class HandheldCellAccess(SwitchingAccess):
         relay = self._table.select_cell(client.relay, hysteresis, now_s, price_weight)
         if relay != client.relay:
             self._attach(relay, now_s)
+            self._move = _Move(client, _CONFIRMED_HYSTERESIS_SHARE * hysteresis, price_weight)
         return relay != client.relay
+
+    def _revert_move(self, client: SlotClient, now_s: float) -> bool:
+        """Return to the previous cell if that of `client` is not cheaper. No relay knows of the move yet."""
+        move, self._move = self._move, None
+        if move is None:
+            return False
+        previous_cost, cost = (
+            self._table.compute_cost(item.cell, now_s, move.price_weight) for item in (move.previous, client)
+        )
+        if is_reverted := previous_cost - cost < move.gain_min:
+            self._client = move.previous
+            self._attach(move.previous.relay, now_s)
+        return is_reverted
 
     def _receive_scheduled_frame(
         self, frame: Frame, data: bytes, margin_db: float | None, now_s: float
@@ -211,7 +235,7 @@ class HandheldCellAccess(SwitchingAccess):
                 self._attach(relay, now_s)
         if self._client and self._client.relay == relay and self._mode is AccessMode.CELL:
             self._restart_timeout(now_s)
-            if isinstance(header, CellHeader):
+            if isinstance(header, CellHeader) and not self._revert_move(self._client, now_s):
                 self._receive_cell_frame(self._client, frame, header, data, now_s)
 
     def _receive_cell_frame(
@@ -224,6 +248,10 @@ class HandheldCellAccess(SwitchingAccess):
         if frame.hops:
             parts.forwarder.receive_hops(frame, data, now_s)
         client.receive_cell_frame(frame, header, len(data), now_s)
+        if client.is_cell_overloaded:  # The outbox then paces its backlog, and creates fewer bundles.
+            self._congestion.record_overload(now_s)
+        elif header.pace.wait_s:
+            self._congestion.record_traffic(now_s)
         is_idle = self._was_idle = not parts.link.queue.used_bytes
         self._end_scan(client, now_s)
         if client.slot_s < math.inf:

@@ -4,7 +4,13 @@ import math
 from typing import NamedTuple
 
 from ridgemesh.core.radio_packet import NEARBY_ADDRESS, PacketKind
-from ridgemesh.radio.access.cells.deadlines import TIMELY_SLACK_MAX_S, Deadline, compute_deadline, get_grace_s
+from ridgemesh.radio.access.cells.deadlines import (
+    OVERLOAD_WAIT_S,
+    TIMELY_SLACK_MAX_S,
+    Deadline,
+    compute_deadline,
+    get_grace_s,
+)
 from ridgemesh.radio.access.cells.demand import DemandEstimator
 from ridgemesh.radio.access.cells.modem import TunedModem
 from ridgemesh.radio.access.cells.packets import Candidate, create_candidate, fill_frame, measure_bytes
@@ -46,6 +52,7 @@ _CONGESTED_LEVEL = 1.0
 _OVERDUE_LEVEL = 1.5
 _BACKLOG_WAIT_S = 24.0
 _GRANT_TIMEOUT_S = 50.0  # Plus a period, and twice the wait that the cell advertises.
+_OVERLOAD_GRANT_TIMEOUT_S = 600.0
 _ACK_TIMEOUT_S = 60.0  # The next cell frame nearly always settles a packet sooner.
 _LATENESS_MAX_S = 0.03  # A host that wakes later leaves its slot unused.
 _EMERGENCY_BYTES_MAX = 70
@@ -138,6 +145,11 @@ class SlotClient:
         return self.window.payload_bytes == SLOT_PAYLOAD_BYTES[0]
 
     @property
+    def is_cell_overloaded(self) -> bool:
+        """A further request would then only collide, so each handheld keeps one for all of its packets."""
+        return self._pace.wait_s >= OVERLOAD_WAIT_S
+
+    @property
     def awaits_grant(self) -> bool:
         return self._request is not None
 
@@ -151,6 +163,7 @@ class SlotClient:
         if request := self._request:
             # A backlog delays a grant until its deadline, and a standing request is not due at once.
             timeout_s = _GRANT_TIMEOUT_S + self._pace.period_s + 2 * self._pace.wait_s
+            timeout_s = _OVERLOAD_GRANT_TIMEOUT_S if self.is_cell_overloaded else timeout_s
             is_delayed = request.is_standing or self._pace.wait_s >= _BACKLOG_WAIT_S
             due_s = max(due_s, self._requested_s + max(timeout_s, request.slack_s * is_delayed))
         return due_s if request and request.is_emergency else min(due_s, self._link.emergency_due_s)
@@ -296,6 +309,8 @@ class SlotClient:
             for item in candidates
         ):
             return True
+        if self.is_cell_overloaded:
+            return False
         overdue_s = self._requested_s + request.slack_s + get_grace_s(request.request_bytes)
         is_overdue = now_s > overdue_s or request.slack_s > TIMELY_SLACK_MAX_S
         return is_overdue and not all(self._compute_deadline(item, now_s).is_overdue for item in candidates)
@@ -314,7 +329,7 @@ class SlotClient:
         deadlines = {item: self._compute_deadline(item, now_s) for item in omitted}
         is_overdue, slack_s = min(deadlines.values())
         limit_bytes = min(REQUEST_BYTES_MAX, self._timing.frame_bytes_max - SLOT_HEADER_BYTES)
-        if wait_s >= _BACKLOG_WAIT_S:
+        if wait_s >= _BACKLOG_WAIT_S and not self.is_cell_overloaded:
             omitted = [item for item in omitted if deadlines[item].is_overdue == is_overdue]
         fitting = fill_frame(omitted, limit_bytes - REQUEST_BYTES)[0]
         size_bytes = measure_bytes(fitting) - (len(fitting) == 1) + REQUEST_BYTES

@@ -4,6 +4,7 @@ import math
 from collections.abc import Sequence
 
 from ridgemesh.core.radio_packet import PacketKind
+from ridgemesh.radio.access.cells.backpressure import compute_root_limits
 from ridgemesh.radio.access.cells.load import CellLoad
 from ridgemesh.radio.access.cells.modem import TunedModem
 from ridgemesh.radio.access.cells.packets import Candidate, create_candidate
@@ -16,9 +17,8 @@ from ridgemesh.radio.wire.cell_headers import RelayHeader
 from ridgemesh.radio.wire.frame import UNKNOWN_SEQUENCE, Frame
 from ridgemesh.radio.wire.routing_items import Beacon, encode_beacon
 
-# Payload that waits for the parent, or at a root for the way down. With more, new messages get no grants.
+# Payload that waits for the parent. With more, new messages get no grants.
 _RELAY_BACKLOG_BYTES_MAX = 1100
-_ROOT_BACKLOG_BYTES_MAX = 1800
 _FULL_QUEUE_SHARE = 0.42  # In both directions. The link layer refuses upward packets at half.
 _BEACON_ITEM_BYTES = 2
 _RETENTION_S = 180.0  # By then, its sender repeats it.
@@ -72,18 +72,18 @@ class Station:
 
     def is_full(self, sendable_entries: list[QueueEntry]) -> bool:
         """A relay that would refuse upward packets counts as full, or its children would repeat them all."""
-        is_root, queue = not self.router.parent, self.link.queue
-        limit_bytes = _FULL_QUEUE_SHARE * queue.capacity_bytes
-        if not is_root and queue.measure_backlog_bytes(lambda _: False) > limit_bytes:
+        queue = self.link.queue
+        if not self.router.parent:
+            limits = compute_root_limits(queue.capacity_bytes)
+            return queue.measure_backlog_bytes(self._is_unroutable) > limits.upward_message_bytes
+        if queue.measure_backlog_bytes(lambda _: False) > _FULL_QUEUE_SHARE * queue.capacity_bytes:
             return True
-        backlog_bytes = sum(
-            entry.payload_bytes
-            for entry in sendable_entries
-            if entry.is_upward != is_root and not self.link.is_stalled(entry)
-        )
-        return backlog_bytes > (
-            _ROOT_BACKLOG_BYTES_MAX if is_root else min(_RELAY_BACKLOG_BYTES_MAX, self.quota_bytes)
-        )
+        backlog_bytes = sum(entry.payload_bytes for entry in sendable_entries if entry.is_upward)
+        return backlog_bytes > min(_RELAY_BACKLOG_BYTES_MAX, self.quota_bytes)
+
+    def _is_unroutable(self, entry: QueueEntry) -> bool:
+        """At a root, an upward packet waits for the uplink."""
+        return entry.is_upward or self.link.is_stalled(entry)
 
     def seal_frame(
         self,

@@ -3,7 +3,7 @@
 import math
 from typing import NamedTuple
 
-from ridgemesh.core.radio_packet import NEARBY_ADDRESS
+from ridgemesh.core.radio_packet import NEARBY_ADDRESS, UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.radio.access.cells.alignment import AlignedBudget
 from ridgemesh.radio.access.cells.budget import FrameBudget
 from ridgemesh.radio.access.cells.load import Activity
@@ -17,6 +17,7 @@ from ridgemesh.radio.access.cells.timing import (
 from ridgemesh.radio.link.layer import needs_ack
 from ridgemesh.radio.link.queue import REPEATED_FLAG, EntryState, QueueEntry, compute_age_s
 from ridgemesh.radio.tables import AddressTable
+from ridgemesh.radio.wire.addresses import encode_addresses
 from ridgemesh.radio.wire.cell_headers import (
     CELL_SEQUENCE_MODULUS,
     GRANT_BYTES,
@@ -30,7 +31,7 @@ from ridgemesh.radio.wire.cell_headers import (
     Pace,
     SlotHeader,
 )
-from ridgemesh.radio.wire.frame import Frame, measure_feedback_bytes
+from ridgemesh.radio.wire.frame import ATTEMPT_ID_COUNT, Frame, Hop, measure_feedback_bytes
 from ridgemesh.radio.wire.proofs import SHARE_COUNT_MAX, list_recipients, parse_aggregate_proof
 
 WINDOW_MIN_S = 1.1  # Of random access.
@@ -51,6 +52,7 @@ _ACCESS_WORK_S = 0.6
 _ACCESS_PACKET_WORK_S = 0.35
 _STARVED_S = 25.0  # One request with this age or slack precedes the packets, or it might never fit.
 _HOLD_WAIT_S, _HOLD_S = 8.0, 10.0
+_UPDATE_WAIT_S = 8.0  # With a shorter wait, a new handheld's own packets soon tell the root where it is.
 _STARVED_SHARE = 0.4  # Of the reserved time, which precedes even the packets.
 _WAIT_MAX_S = 100.0
 _MERGED_LEAD_S = 12.0
@@ -214,11 +216,16 @@ class CellServer:
         """Return the `candidates` that fit. They finish work, so they precede `reserved_s` and grants."""
         requests = [r for r in self._requests.list_requests(now_s) if r.is_emergency or not is_full]
         budget.add_requests(request for request in requests if request.is_emergency)
-        budget.add_requests(
-            request
-            for request in requests[:1]
-            if request.measure_age_s(now_s) > _STARVED_S or request.measure_slack_s(now_s) < _STARVED_S
-        )
+        overdue = [request for request in requests if request.is_overdue(now_s)]
+        proofs = [item.entry for item in candidates if item.entry.kind == PacketKind.PROOF]
+        if measure_packet_wait_s(proofs, now_s) < _STARVED_S:  # Otherwise a grant would add to their backlog.
+            budget.add_requests(r for r in overdue[:1] if self._requests.has_credit(r, now_s))
+            budget.add_requests(
+                request
+                for request in requests[:1]
+                if request.measure_age_s(now_s) > _STARVED_S
+                or (request.measure_slack_s(now_s) < _STARVED_S and request not in overdue)
+            )
         selected = [item for item in candidates[:1] if self._add_packet(item, budget)]
         budget.available_s -= _STARVED_SHARE * reserved_s
         selected += (item for item in candidates[1:] if self._add_packet(item, budget))
@@ -347,6 +354,16 @@ class CellServer:
         if is_accepted and (frame.hops or header.inquiry_age_s):
             link.feedback.add_ack(handheld, frame.frame_id, math.inf, now_s)
         self._requests.receive_slot(frame, header, now_s)
+        if not frame.hops and station.load.wait_s > _UPDATE_WAIT_S:
+            self._report_arrival(frame, now_s)
+
+    def _report_arrival(self, frame: Frame, now_s: float) -> None:
+        """Send the update of a new handheld that waits for a grant. Its packets would go to its last cell."""
+        station, own_address = self._station, self._station.context.own_address
+        if station.router.get_working_relay(frame.sender) != own_address:
+            packet = Packet(PacketKind.ATTACH, frame.sender, UPLINK_ADDRESS, encode_addresses([frame.sender]))
+            hop = Hop(packet, own_address, True, own_address, self._sequence % ATTEMPT_ID_COUNT)
+            station.accept_hops(frame._replace(hops=[hop]), now_s)
 
     def _resume_attempts(self, handheld: int, now_s: float) -> None:
         """Restart the attempts of the unanswered packets for `handheld`, which is in range again."""
