@@ -3,21 +3,14 @@
 import pytest
 from support.cells import create_cell_mesh, list_sent_frames
 
-from ridgemesh.core.arena import Arena
-from ridgemesh.core.radio_packet import UPLINK_ADDRESS
+from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
+from ridgemesh.radio.access.cells import schedule
 from ridgemesh.radio.access.cells.backpressure import compute_root_limits
+from ridgemesh.radio.access.cells.budget import FrameBudget
 from ridgemesh.radio.access.cells.load import CellLoad
-from ridgemesh.radio.access.cells.requests import RequestQueue
 from ridgemesh.radio.access.cells.station import Station
-from ridgemesh.radio.wire.cell_headers import SlotAccess, SlotHeader, create_slot_id
-from ridgemesh.radio.wire.frame import Frame
-
-OVERDUE_SLACK_S = 240
-
-
-def receive_slot(queue, handheld, size_bytes, slack_s, now_s):
-    header = SlotHeader(1, 0, SlotAccess.FIRST_ATTEMPT, size_bytes, slack_s=slack_s)
-    queue.receive_slot(Frame(handheld, frame_id=create_slot_id(handheld, header)), header, now_s)
+from ridgemesh.radio.access.cells.windows import CellServer
+from ridgemesh.radio.wire.cell_headers import CellHeader, SlotHeader
 
 
 def set_cell_wait(monkeypatch, wait_s):
@@ -33,37 +26,6 @@ def test_root_stops_upward_messages_before_their_proofs(capacity_bytes):
     assert limits.upward_message_bytes + 400 < limits.proof_bytes < 0.7 * capacity_bytes
 
 
-def test_eighty_overdue_requests_are_all_granted_with_their_size():
-    queue, handhelds, sizes_bytes = RequestQueue(Arena(400)), range(8100, 8180), {}
-    for now_s, handheld in enumerate(handhelds):
-        receive_slot(queue, handheld, 70, OVERDUE_SLACK_S, now_s)
-        queue.record_grants(set(), True, now_s)
-    for now_s in range(80, 160):
-        request = queue.list_requests(now_s)[0]
-        sizes_bytes[request.address] = request.payload_bytes
-        queue.record_grants({request.address}, True, now_s)
-        receive_slot(queue, request.address, 0, 0, now_s)
-    assert sizes_bytes == dict.fromkeys(handhelds, 70) and not len(queue)
-
-
-def test_overdue_request_stays_last_but_precedes_timely_ones_with_credit():
-    queue = RequestQueue(Arena(400))
-    receive_slot(queue, 2, 150, OVERDUE_SLACK_S, 0)
-    receive_slot(queue, 4, 150, OVERDUE_SLACK_S, 1)
-    queue.record_grants(set(), True, 200)
-    assert not queue.has_credit(queue.get_record(2), 200) and queue.has_credit(queue.get_record(2), 250)
-    queue.record_grants({2}, True, 250)
-    queue.remove_record(2)
-    granted_bytes = 0
-    while not queue.has_credit(queue.get_record(4), 250):
-        receive_slot(queue, 3, 50, 60, 250)
-        queue.record_grants({3}, True, 250)
-        granted_bytes += 50
-    assert granted_bytes == 5 * 50
-    receive_slot(queue, 3, 50, 60, 900)
-    assert [request.address for request in queue.list_requests(900)] == [3, 4]
-
-
 @pytest.mark.parametrize(("wait_s", "is_repeated"), [(30, True), (60, False)])
 def test_handheld_keeps_one_request_in_an_overloaded_cell(wait_s, is_repeated, monkeypatch):
     mesh = create_cell_mesh("g0-h1", {}, {"g0": 1}, loss=0)
@@ -77,6 +39,20 @@ def test_handheld_keeps_one_request_in_an_overloaded_cell(wait_s, is_repeated, m
     monkeypatch.undo()
     mesh.advance_time(60)
     assert len(mesh["g0"].list_payloads()) == 10
+
+
+def test_emergency_repeats_a_lost_request_in_an_overloaded_cell(monkeypatch):
+    mesh = create_cell_mesh("g0-h1", {}, {"g0": 1}, loss=0)
+    set_cell_wait(monkeypatch, 90)
+    mesh.advance_time(10)
+    with monkeypatch.context() as context:  # The relay acknowledges the request, and then loses it.
+        context.setattr(FrameBudget, "add_requests", lambda *_: None)
+        mesh["h1"].send_payload(UPLINK_ADDRESS, bytes(20), is_emergency=True)
+        mesh.advance_time(15)
+    mesh["g0"].radio.cell_access._schedule._cell._requests.clear()
+    assert not mesh["g0"].list_payloads()
+    mesh.advance_time(40)
+    assert mesh["g0"].list_payloads() == [bytes(20)]
 
 
 def create_two_cell_mesh(monkeypatch):
@@ -108,3 +84,21 @@ def test_handheld_that_waits_for_its_first_grant_is_reachable(monkeypatch):
     mesh.advance_time(60)
     handheld, root = mesh["h2"].short_address, mesh[roots[1]]
     assert root.radio.find_last_relay(handheld) == root.short_address and not root.list_payloads()
+
+
+def test_proofs_that_have_waited_long_precede_a_starved_request(monkeypatch):
+    mesh = create_cell_mesh("g0-h1 g0-h2", {}, {"g0": 1}, loss=0)
+    set_cell_wait(monkeypatch, 30)
+    monkeypatch.setattr(CellServer, "_is_held", lambda *_: True)
+    mesh["h1"].send_payload(UPLINK_ADDRESS, mesh.random.randbytes(120))
+    for _ in range(9):
+        proof = Packet(PacketKind.PROOF, UPLINK_ADDRESS, mesh["h2"].short_address, mesh.random.randbytes(48))
+        assert mesh["g0"].send_packet(proof)
+    mesh.advance_time(40)
+    monkeypatch.undo()
+    monkeypatch.setattr(schedule, "_AVAILABLE_MAX_S", 3.6)
+    start_index = len(mesh.frames)
+    mesh.advance_time(30)
+    first = next(frame for frame in list_sent_frames(mesh, "g0", CellHeader, start_index) if frame.hops)
+    assert len(first.hops) > 4 and not first.header.grants
+    assert len(mesh["g0"].list_payloads()) == 1

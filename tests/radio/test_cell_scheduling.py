@@ -125,13 +125,10 @@ def test_requests_go_by_deadline_until_they_are_overdue(now_s, expected):
     assert [request.address for request in queue.list_requests(now_s)] == expected
 
 
-def test_full_request_table_defers_the_least_urgent_request():
-    queue = create_requests((2, 20, 240), *((handheld, 20, 80) for handheld in range(300, 328)))
-    assert [request.address for request in queue.list_requests(0)] == list(range(300, 328))
-    assert queue.record_grants({300}, False, 0) == [handheld.to_bytes(2) for handheld in range(301, 328)]
-    queue.remove_record(300)
-    queue.record_grants(set(), False, 1)
-    assert queue.list_requests(1)[-1].address == 2
+def test_full_request_queue_drops_the_least_urgent_request():
+    queue = create_requests((2, 20, 240), *((handheld, 20, 80) for handheld in range(300, 340)))
+    assert [request.address for request in queue.list_requests(0)] == list(range(300, 340))
+    assert queue.record_grants({300}, False, 0) == [handheld.to_bytes(2) for handheld in range(301, 340)]
 
 
 def test_silent_handheld_gets_one_packet_until_it_answers_and_then_all():

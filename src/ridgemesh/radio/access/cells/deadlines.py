@@ -10,12 +10,10 @@ from ridgemesh.core.radio_packet import PacketKind
 from ridgemesh.radio.access.cells.packets import ANSWER_KINDS, Candidate
 from ridgemesh.radio.link.queue import compute_age_s
 from ridgemesh.radio.traffic import is_forwarded_bundle, is_lookup_part
-from ridgemesh.radio.wire.cell_headers import SLACK_MAX_S, SLACK_STEP_S, Pace
+from ridgemesh.radio.wire.cell_headers import SLACK_MAX_S, Pace
 
 TIMELY_SLACK_MAX_S = 120.0  # The time in which a message should be proven. A longer slack marks overdue ones.
 STANDING_LEAD_S = 48.0  # A relay may grant a standing request this long before its deadline.
-
-OVERLOAD_WAIT_S = 60.0  # Of a cell. Most requests then miss their deadlines.
 
 _CELL_S = 12.0  # From a grant to the proof, in a root's cell.
 _WAIT_MAX_MIN_S = 35.0
@@ -53,7 +51,7 @@ def compute_deadline(
         return Deadline(False, _URGENT_SLACK_S)
     if slack_s < 0 or entry.is_bulk:
         slack_s = SLACK_MAX_S + _OVERDUE_SLACK_PER_AGE * min(slack_s, 0)
-        return Deadline(True, max(slack_s, TIMELY_SLACK_MAX_S + SLACK_STEP_S))
+        return Deadline(True, max(slack_s, _URGENT_SLACK_S))
     packet = candidate.hop.packet
     if entry.kind in _OUTSIDER_KINDS or is_lookup_part(packet) or is_forwarded_bundle(packet):
         return Deadline(False, _URGENT_SLACK_S)

@@ -4,13 +4,7 @@ import math
 from typing import NamedTuple
 
 from ridgemesh.core.radio_packet import NEARBY_ADDRESS, PacketKind
-from ridgemesh.radio.access.cells.deadlines import (
-    OVERLOAD_WAIT_S,
-    TIMELY_SLACK_MAX_S,
-    Deadline,
-    compute_deadline,
-    get_grace_s,
-)
+from ridgemesh.radio.access.cells.deadlines import TIMELY_SLACK_MAX_S, Deadline, compute_deadline, get_grace_s
 from ridgemesh.radio.access.cells.demand import DemandEstimator
 from ridgemesh.radio.access.cells.modem import TunedModem
 from ridgemesh.radio.access.cells.packets import Candidate, create_candidate, fill_frame, measure_bytes
@@ -51,6 +45,7 @@ _LATE_FAILURE_COUNT = 3
 _CONGESTED_LEVEL = 1.0
 _OVERDUE_LEVEL = 1.5
 _BACKLOG_WAIT_S = 24.0
+_OVERLOAD_WAIT_S = 60.0  # Most requests then miss their deadlines.
 _GRANT_TIMEOUT_S = 50.0  # Plus a period, and twice the wait that the cell advertises.
 _OVERLOAD_GRANT_TIMEOUT_S = 600.0
 _ACK_TIMEOUT_S = 60.0  # The next cell frame nearly always settles a packet sooner.
@@ -147,7 +142,7 @@ class SlotClient:
     @property
     def is_cell_overloaded(self) -> bool:
         """A further request would then only collide, so each handheld keeps one for all of its packets."""
-        return self._pace.wait_s >= OVERLOAD_WAIT_S
+        return self._pace.wait_s >= _OVERLOAD_WAIT_S
 
     @property
     def awaits_grant(self) -> bool:
@@ -163,7 +158,8 @@ class SlotClient:
         if request := self._request:
             # A backlog delays a grant until its deadline, and a standing request is not due at once.
             timeout_s = _GRANT_TIMEOUT_S + self._pace.period_s + 2 * self._pace.wait_s
-            timeout_s = _OVERLOAD_GRANT_TIMEOUT_S if self.is_cell_overloaded else timeout_s
+            if self.is_cell_overloaded and not request.is_emergency:
+                timeout_s = _OVERLOAD_GRANT_TIMEOUT_S
             is_delayed = request.is_standing or self._pace.wait_s >= _BACKLOG_WAIT_S
             due_s = max(due_s, self._requested_s + max(timeout_s, request.slack_s * is_delayed))
         return due_s if request and request.is_emergency else min(due_s, self._link.emergency_due_s)
@@ -309,7 +305,7 @@ class SlotClient:
             for item in candidates
         ):
             return True
-        if self.is_cell_overloaded:
+        if self.is_cell_overloaded and not request.is_emergency:
             return False
         overdue_s = self._requested_s + request.slack_s + get_grace_s(request.request_bytes)
         is_overdue = now_s > overdue_s or request.slack_s > TIMELY_SLACK_MAX_S

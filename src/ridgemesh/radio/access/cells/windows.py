@@ -216,15 +216,12 @@ class CellServer:
         """Return the `candidates` that fit. They finish work, so they precede `reserved_s` and grants."""
         requests = [r for r in self._requests.list_requests(now_s) if r.is_emergency or not is_full]
         budget.add_requests(request for request in requests if request.is_emergency)
-        overdue = [request for request in requests if request.is_overdue(now_s)]
         proofs = [item.entry for item in candidates if item.entry.kind == PacketKind.PROOF]
         if measure_packet_wait_s(proofs, now_s) < _STARVED_S:  # Otherwise a grant would add to their backlog.
-            budget.add_requests(r for r in overdue[:1] if self._requests.has_credit(r, now_s))
             budget.add_requests(
                 request
                 for request in requests[:1]
-                if request.measure_age_s(now_s) > _STARVED_S
-                or (request.measure_slack_s(now_s) < _STARVED_S and request not in overdue)
+                if request.measure_age_s(now_s) > _STARVED_S or request.measure_slack_s(now_s) < _STARVED_S
             )
         selected = [item for item in candidates[:1] if self._add_packet(item, budget)]
         budget.available_s -= _STARVED_SHARE * reserved_s
