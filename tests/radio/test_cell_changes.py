@@ -33,6 +33,15 @@ def test_branch_keeps_its_uplink_while_it_moves_to_a_deeper_parent(seed):
     assert mesh.transfer_payload("h6", "g1") and mesh.transfer_payload("g1", "h6")
 
 
+def test_relay_with_an_outdated_share_starts_on_the_frequency_that_its_parent_announces():
+    mesh = RadioMesh("g0-r1", parameters=PARAMETERS, loss=0)
+    mesh.advance_time(150)
+    plans = create_plans(mesh, {"r1": "g0"}, {"g0": 2, "r1": 3}, get_mesh_time_s(mesh) + NOTICE_S)
+    install_plans(mesh, plans | {"r1": plans["r1"]._replace(parent_frequency=6)})
+    mesh.advance_time(NOTICE_S + 5)
+    assert mesh.transfer_payload("r1", "g0", timeout_s=25)
+
+
 @pytest.mark.parametrize("seed", range(1, 5))
 def test_idle_handheld_that_missed_the_start_joins_without_a_search(seed):
     mesh = RadioMesh("g0-h1", seed, PARAMETERS, loss=0)

@@ -393,6 +393,8 @@ class RelayCellAccess(SwitchingAccess):
             plan is None or (plan.is_withdrawal and self._is_plan_due)
         ):
             self.install_plan(plan := self._improvise_plan(sender, header), now_s)
+        if plan and plan.parent == sender:  # This relay may have missed the share with its parent's move.
+            self._store_plan(plan._replace(parent_frequency=header.frequency))
         if plan and (plan.is_standby or plan.parent == sender):
             self.schedule_start(header.delay_s, now_s)
 
