@@ -68,7 +68,9 @@ class VisitingCellAccess(HandheldCellAccess):
 
     def _get_side_due_s(self) -> float:
         side, packet_due_s = self.side, self._peer_sweep.get_due_s()
-        if side.is_visiting:
+        if self._peer_sweep.has_started and not side.is_visiting:  # It blocks all other access until it ends.
+            due_s = -math.inf
+        elif side.is_visiting:
             if self._is_listening and self.is_in_cell:  # One frame then answers all that it has received.
                 packet_due_s = math.inf
             due_s = -math.inf if self._must_return else min(packet_due_s, side.end_s)
