@@ -376,7 +376,7 @@ For the changes after 09668550, it compared the syntax tree of every test, helpe
 
 | Test | Change | Verdict |
 | --- | --- | --- |
-| P3's item limits, 96c7822e | 690 and 280 became 675 and 250, while 45 static items went. | A router may hold 30 (gateway) and 15 (relay) more items than just before. The margins above the peaks, 40 and 50, are still below the 70 and 63 of 0.7.0, so the limits stay. On one frequency, a gateway measures 586 items and a relay 155, so a table of 100 is reported with only 11 and 5 to spare. |
+| P3's item limits, 96c7822e | 690 and 280 became 675 and 250, while 45 static items went. | A router may hold 30 (gateway) and 15 (relay) more items than just before. The margins above the peaks, 40 and 50, are still below the 70 and 63 of 0.6.0, so the limits stay. On one frequency, a gateway measures 586 items and a relay 155, so a table of 100 is reported with only 11 and 5 to spare. |
 | `radio/test_bulk.py`, 4b7f54e7 and d74b86a5, not listed before | The wait of `later_texts_precede` doubled to 480 s. Upward bulk packets may be 120 s apart instead of 60. `take_no_room_from_texts` now tests the upward direction instead of the downward one. | The wait did not need to grow, and is restored. The interval follows slower pacing, and fails at 60 s. Downward bulk packets now count toward P5's backlog by design. None of these tests was in a release. |
 | `radio/test_cell_scheduling.py`: the standing request, 4a610d58 | It forces the utilization threshold to 0 in an idle cell, instead of loading one. | It no longer shows that a real load crosses the threshold. It gained a control, and was in no release. |
 | `radio/test_alignment.py`, 9ed1c123 | No collision at all, instead of a quarter as many, but without upward traffic | Stricter for polls. Alignment under upward requests is no longer tested. |

@@ -8,7 +8,6 @@ import math
 import re
 import sys
 from collections import Counter, defaultdict
-from functools import cache
 from hashlib import sha256
 from pathlib import Path
 from statistics import median
@@ -82,9 +81,12 @@ class Checker:
 
     def check_samples(self):
         """Replay each disk's rows. None may vanish, change its content or outcome, or outlive its expiry."""
+        connections = defaultdict(lambda: (None, -math.inf))  # By node name: its hub, and since when.
         overdue_since_s = {}  # By process id and message id: the first sample after the expiry.
         for sample in self.entries["sample"]:
             name, at_s = sample["node"], sample["at_s"]
+            if connections[name][0] != (hub := sample["daemon"].get("connected_hub")):
+                connections[name] = hub, at_s
             for table, changes in sample["changes"].items():
                 rows = self.tables[name, sample["disk"], table]
                 for key, row in changes.items():
@@ -96,8 +98,9 @@ class Checker:
                     rows[key] = row
             if (sample["incident_log"] or {}).get("state") == "catching_up":
                 continue
+            resumed_times_s = (e["at_s"] for e in self.entries["fault_ended"] if e["node"] == name)
             is_reconnecting = any(
-                0 <= at_s - end_s < RECONNECTION_S for end_s in self.list_reconnections_s(name)
+                0 <= at_s - time_s < RECONNECTION_S for time_s in (connections[name][1], *resumed_times_s)
             )
             for row in self.tables[name, sample["disk"], "outbox"].values():
                 if row["pending_reason"] == "standby" and is_reconnecting:
@@ -107,13 +110,6 @@ class Checker:
                     if sample["started_at_s"] - overdue_since_s.setdefault(key, at_s) > EXPIRY_MARGIN_S:
                         detail = f"{row['pending_reason']} {at_s - row['expires_at_s']:.0f} s after expiry"
                         self.add_violation("P2", name, row["message_id"], detail, at_s)
-
-    @cache  # noqa: B019
-    def list_reconnections_s(self, name):
-        """Return the ends of the faults that make the coordinator `name` connect again."""
-        return [
-            e["at_s"] for e in self.entries["fault_ended"] if e["node"] == name or e["node"] not in self.roles
-        ]
 
     def check_row_change(self, name, previous, row, at_s):
         message_id, status = row["message_id"], row.get("status")
