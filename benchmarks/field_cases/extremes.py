@@ -51,7 +51,7 @@ _SITE_MARGIN_DB, _SITE_GATEWAY_MARGIN_DB = 55, 62
 _MARGIN_DB_MIN = -32
 
 
-def _add_alerts(document: JsonObject, options: GeneratorOptions) -> JsonObject:
+def add_alerts(document: JsonObject, options: GeneratorOptions) -> JsonObject:
     """Add an SOS every `SOS_INTERVAL_S`, each from another handheld, and from the crowd if there is one."""
     handhelds = list_names(document, "handheld")[: options.crowd_size or None]
     create_random(options.seed, "alerts").shuffle(handhelds)
@@ -76,13 +76,13 @@ def build_load_with_alerts(options: GeneratorOptions) -> JsonObject:
     """Messages from and to a crowd have the label `crowd`."""
     document = generate_scenario(options)
     crowd = set(list_names(document, "handheld")[: options.crowd_size])
-    return _add_alerts(label_sends(document, "crowd", lambda event: has_endpoint(event, crowd)), options)
+    return add_alerts(label_sends(document, "crowd", lambda event: has_endpoint(event, crowd)), options)
 
 
 def build_sustained_overload(options: GeneratorOptions, factor: int) -> JsonObject:
     """Offer `factor` times the load for twice `options.duration`."""
     options = replace(options, duration=2 * options.duration)
-    document = _add_alerts(generate_scenario(options), options)
+    document = add_alerts(generate_scenario(options), options)
     return _add_load(document, options, (factor - 1) * options.load, options.duration)
 
 
@@ -128,7 +128,7 @@ def build_positions(options: GeneratorOptions) -> JsonObject:
             location = fix | {"altitude_m": 1500, "accuracy_m": random.randint(3, 30)}
             send = {"at_s": at_s, "type": "send", "from": node["name"], "to": COORDINATOR}
             events.append(send | {"location": location, "label": "position"})
-    return _add_alerts(add_events(label_sends(document, "text", lambda event: True), events), options)
+    return add_alerts(add_events(label_sends(document, "text", lambda event: True), events), options)
 
 
 def build_gateway_return(options: GeneratorOptions, has_fault: bool) -> JsonObject:
