@@ -168,3 +168,29 @@ def test_time_without_power_makes_a_team_inactive_once_a_second_clock_confirms_i
     network.endpoints[2].send_message(recipient, "Radio check")
     network.advance_time(10)
     assert get_sender_state(recipient) == "inactive"
+
+
+SOS_IS_LISTED_WITH_THE_TEXTS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a late report precedes the next fix, even if that is an SOS"
+)
+
+
+@pytest.mark.parametrize("has_alert", [False, pytest.param(True, marks=SOS_IS_LISTED_WITH_THE_TEXTS)])
+def test_reports_that_arrive_newest_first_are_listed_in_written_order(network, sender, recipient, has_alert):
+    """A coordinator that catches up gets them in that order, and the SOS before the older one."""
+    network.drop_packets(lambda packet: True)
+    deliveries = []
+    for lat in 1, 2, 3:
+        network.transmissions.clear()
+        if lat == 2 and has_alert:
+            send_alert(sender, recipient, Location(lat, 7))
+        else:
+            sender.send_message(recipient, Location(lat, 7), fix_time_s=sender.get_utc_s())
+        network.advance_time(5)
+        deliveries.append(network.list_packets(sender)[0])
+    for packet in reversed(deliveries):
+        recipient.receive_packet(packet, network.now_s)
+
+    contents = [message.content for message in recipient.store.list_inbox(is_written_order=True)]
+    assert len(contents) == 3
+    assert [item.lat for item in contents if isinstance(item, Location) and item.lat != 2] == [3, 1]
