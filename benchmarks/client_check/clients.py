@@ -73,7 +73,7 @@ class Clients:
             cursor = page[-1]["row_id"]
 
     async def sample_node(self, name, role):
-        """Record the node's status and the rows that changed since its previous sample."""
+        """Record the node's status and the rows that changed since its previous sample. Return it."""
         disk_number, started_at_s = self.disk_numbers[name], time.time()
         status, tables = await self.get_object(name, "/status"), {}
         if role not in ("relay", "gateway"):
@@ -82,7 +82,7 @@ class Clients:
             tables["sos"] = {row["notice_id"]: row for row in (await self.get_object(name, "/sos"))["alerts"]}
         tables["views"] = {path: await self.get_object(name, path) for path in self.view_paths[name]}
         if disk_number != self.disk_numbers[name]:
-            return
+            return None
         changes = {}
         for table, rows in tables.items():
             previous, self._rows[name, disk_number, table] = self._rows[name, disk_number, table], rows
@@ -93,6 +93,7 @@ class Clients:
         if sections["state"]:
             del sections["state"]["tables"]
         self.write_entry("sample", name, started_at_s=started_at_s, changes=changes, **sections)
+        return status
 
     async def poll_node(self, name, role):
         while True:

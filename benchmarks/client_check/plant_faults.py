@@ -321,6 +321,13 @@ def accept_expired_guest(record):
     record.show_send(send | {"at_s": 0})
 
 
+@register_fault("does not transmit")
+def silence_carrier(record):
+    record.frames[:] = [frame for frame in record.frames if frame["node"] != "carrier0"]
+    for delay_s in 1, 400:
+        record.add_sample("carrier0", "inbox", {}, delay_s, custody={"unconfirmed_emergencies": ["remote0"]})
+
+
 def list_violations(entries, frames):
     return set(FieldChecker(entries).check_record(frames)["violations"])
 

@@ -335,6 +335,16 @@ class Workload:
         for name in second, third, fourth:
             self.start_duty(name)
 
+    async def sample_coordinators(self):
+        """Messages still arrive, so repeat until no log has changed in 3 s, for at most 30 s."""
+        digests = None
+        for _ in range(10):
+            names, previous_digests = self.list_running_names("coordinator"), digests
+            statuses = [await self.clients.sample_node(name, "coordinator") for name in names]
+            if (digests := [status["incident_log"]["digest"] for status in statuses]) == previous_digests:
+                return
+            await asyncio.sleep(3)
+
     async def run_workload(self, texts):
         self.clients.write_entry(
             "header",
@@ -359,6 +369,7 @@ class Workload:
             task.cancel()
         for name in self.list_running_names(*self.roles.values()):
             await self.clients.sample_node(name, self.roles[name])
+        await self.sample_coordinators()
         for name in self.list_names("gateway"):
             self.clients.write_entry("final_admissions", name, after=await self.read_admissions(name))
         self.clients.write_entry("end")

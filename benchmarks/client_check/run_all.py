@@ -45,8 +45,9 @@ def check_district(directory, seed):
         str(item) for item in report["violations"] if item["promise"] not in ("P1", "P2")
     ]
     (directory / "result.json").write_text(json.dumps(result, indent=1))
+    pending_alerts = [f"note: {note}" for note in result["notes"] if "no coordinator has it" in note]
     counts = f"{result['fault_count']} faults, {sum(result['proofs'].values())} proofs, gaps {result['gaps']}"
-    print(f"{directory.name}: {counts}", *result["violations"], sep="\n  ", flush=True)
+    print(f"{directory.name}: {counts}", *result["violations"], *pending_alerts, sep="\n  ", flush=True)
     is_sensitive = directory.name != "one-frequency" or run_script("plant_faults.py", directory)
     return is_sensitive and not result["violations"]
 
