@@ -21,4 +21,4 @@ Each file records one design decision: the problem, the options with their numbe
 | The search | [track-reports](track-reports.md), [segments](segments.md), [live-feeds](live-feeds.md), [two-day-trial](two-day-trial.md) |
 | Membership | [certificates](certificates.md), [certificates-by-default](certificates-by-default.md), [key-replacement](key-replacement.md), [forks-and-duplicates](forks-and-duplicates.md), [update-channel](update-channel.md) |
 | Operation | [diagnosis](diagnosis.md), [failure-visibility](failure-visibility.md), [first-use](first-use.md), [phone-https](phone-https.md) |
-| Independent checks | [independent-check](independent-check.md), [independent-check-field](independent-check-field.md), [independent-check-contention](independent-check-contention.md), [independent-check-restructured](independent-check-restructured.md), [independent-check-storage-and-emergencies](independent-check-storage-and-emergencies.md), [independent-check-final](independent-check-final.md), [earlier-reproductions](earlier-reproductions.md), [changed-tests](changed-tests.md) |
+| Independent checks | [independent-check](independent-check.md), [independent-check-field](independent-check-field.md), [independent-check-contention](independent-check-contention.md), [independent-check-restructured](independent-check-restructured.md), [independent-check-storage-and-emergencies](independent-check-storage-and-emergencies.md), [independent-check-final](independent-check-final.md), [independent-check-release](independent-check-release.md), [earlier-reproductions](earlier-reproductions.md), [changed-tests](changed-tests.md) |

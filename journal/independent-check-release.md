@@ -1,0 +1,90 @@
+# Independent check of 0.8.0
+
+A model that had written none of the product ran districts of real processes over the modelled radio, recorded their clients, and checked that record against the promises.
+It extends [the check of shifts](independent-check-final.md) by cells, dead zones, shared records, guests and revocations. That model also made the two fixes below, and nobody else has read them.
+
+```sh
+python benchmarks/client_check/run_all.py OUTPUT_DIRECTORY --seed 7450    # six districts, 25 minutes, about one core
+```
+
+It exits with 1 after a violation or an unreported planted fault. It also prints what a run failed to exercise, as `gaps`.
+
+## Method
+
+A district has 3 gateways, 4 relays, 41 handhelds, 4 coordinators, 3 outsiders and one or two hubs, with fading, moving teams, 300 announces a second, bursts and floods.
+The four shifts and the random faults are those of the earlier check: kills with a kept, stale or empty disk, pauses, silent uplinks and hub kills. A replaced disk now also loses its keys' updates and its statement.
+
+| Addition | How |
+| --- | --- |
+| Cells | On eight frequencies, 270 s of load precede the faults. A run counts as being in cells if half of the routers' status samples say so, and frames use three frequencies. |
+| Forwarding | Three handhelds hear no router, only two forwarders or each other. One is two handhelds from a relay. |
+| Carrying | Two handhelds hear only each other and a carrier, which alternates between them and a gateway. It never hears both. |
+| Further faults | Kills, pauses and disk losses of those handhelds; a router's radio is cut for 20 to 60 s; a router or coordinator is paused for 35 to 55 s. |
+| Guests | Three join by `district delegate`, `publish`, `guest add` and `join`. One expires during the run, for which the Python API sets a lifetime below the command's minimum. |
+| Revocation | `district merge`, `revoke` and `publish` exclude a founder, a guest and, on odd seeds, a coordinator. All keep sending. A coordinator whose disk predates that then works alone. |
+| Records | About every 6 s, a coordinator on duty writes a unique value to a team, shape, person, voice line, incident or the briefing. |
+
+## The promises
+
+| Promise | Source | Check |
+| --- | --- | --- |
+| `delivered` means signed, saved and shown once, also through holders. | Brief, P1 | Every proof is verified with `pyblst` or `cryptography`, under a key derived from the recipient's private key. It must cover the id, and its signer must have stored the message. No row may vanish, change or appear twice. |
+| A message is retried until its proof or expiry, and then reported. | Brief, P2 | It may not be missing, fail early, change its outcome, or stay pending 5 s after its expiry. A handheld with an unproven SOS may not be silent for 300 s. |
+| State stays within the budget. | Brief, P3 | Each router's arena and buffers, every 3 s, and the testbed's measurement of its objects |
+| Nothing unmentioned reaches the radio. | Brief, P4 | No frame has the load's marker, and no gateway admits a handheld that never ran. The testbed traces each packet. |
+| Replies are admitted, also after a restart. | Brief, P5 | What a gateway admitted before a kill, it admits at once, or within 60 s of a disk loss. The testbed follows each reply. |
+| A repeated idempotency key returns the first result. | API | Requests are repeated across restarts, and some after 30 s. |
+| A member's messages are listed in the order of writing. | Messages | Each final listing, against the times of the requests |
+| A private message reaches no third node. | Command | Every inbox and outbox |
+| What `command` has proven, every coordinator has, and each order has one outcome. | Command | The final mailboxes and digests |
+| A new coordinator shows each open SOS, and all agree on its state. | Command | Within 180 s of its start. The final state must follow from the confirmed acknowledgement, cancellation or closure. |
+| Shared records converge, and no confirmed write is lost. | Records | Eight views must be equal at the end. None may show a value that nobody wrote, or return to an older one. |
+| An assignment that is `delivered` is the one that its member shows. | API | The handheld's own view |
+| No node forgets a revocation, or shows what the device sent after the node knew of it. | Security | Each node's statement and key epoch, and every inbox |
+| An expired guest's routine message is shown only after its emergency, and only by coordinators. | Security | Every inbox |
+
+The checker excuses what the manual states: an entry whose coordinator had reported it as a single copy, and then lost its disk; a peer's expired order for 64 s after a connection; and the early failure of a revoked author's order.
+Two rules are weaker than in the earlier check. The 180 s of an SOS now start when any coordinator first had it, and an answer that has no proof yet may be missing at the other end. The radio's delay is reported instead.
+
+Not checked: full disks, power loss, wrong clocks, duty cycles, stock clients, feeds, the console, tracks, photos, resends, answers to call-outs, remote commands, and the end of the old key after an hour.
+
+## The check can fail
+
+`plant_faults.py` corrupts a record in 41 ways, at least one for each row above, and the checker reports all. It first missed two, because it kept only one violation for each message.
+
+One run used a copy of the product with four planted faults:
+
+| Planted fault | Reports |
+| --- | --- |
+| Half of the messages in bundles are proven, and then deleted. | 31 |
+| A third of the merges keep the older value of a record. | 7, and 4 repeated team notices |
+| Revocations are ignored. | 9 |
+| Guests never expire. | 1 |
+
+## Findings
+
+| Finding | How it was found | Outcome |
+| --- | --- | --- |
+| **A handheld that joined a cell while it was probing for other handhelds never transmitted again.** A started sweep blocks all other access, but was no longer due. | In two of three runs in cells, the carrier fell silent for the remaining 460 and 830 s, once with an SOS. In simulation, 3 of 24 returns did so. | Fixed: none of 24. The checker had only noted a pending SOS, so it gained the rule on silence. |
+| **An expired guest's SOS from a dead zone reached no coordinator, nor did a founder's whose only forwarder was an expired guest.** | By reading, and then in simulation | Fixed |
+| In cells, a carrier took a team's SOS only after 150 to 190 s beside it. | Four visits of 70 s took nothing. | Fixed by custody's author: 10 to 35 s, simulated |
+| In an overload, a revocation can take over ten minutes to reach a relay, where the manual said five. Gateways have it within seconds. | Most runs | Open: `every_relay_in_five_minutes` |
+| A text to the full address of a later member goes as to an outsider, if the sender lacks the certificate. It ends as `received`, and is not shared. | A handheld, and a coordinator 2 s after it started with an empty disk | Open: `full_address_of_a_later_member` |
+| A late position is listed beside an SOS with a newer fix, and so can be out of order among the other positions. The current position was right. | Coordinators that caught up, in three runs | Open: `newest_first_are_listed` |
+| Without an uplink, a coordinator confirms a change at once. Five requests with 50 orders, and one incident, were lost with such a disk. | Two runs | By design, and its status said so. The manual now does too. |
+| An expired guest was refused as "revoked". | | The error now names both causes. |
+
+## Results
+
+The runs on the last commits are not complete.
+
+## The last changes to certificates
+
+The model that reviewed certificates made further changes that nobody had read. This check read 89f23db1 to e3ecde72 against the security model, but of 6adae319 only the tests and the resulting roster, issuer and `publish`.
+
+| Change | Verdict |
+| --- | --- |
+| An emergency suspends a guest's expiry. | It missed bundles, as above. A suspension never outlasts a revocation, and gives no key. |
+| The distress frame | Sound. Its signature covers the current statement. A gateway would also raise the alert for a revoked device's frame, but an unmodified device learns of its revocation first, as a simulation confirmed. |
+| A coordinator's certificate in the statement; overheard lookups | Sound. Both pass through the ordinary verification. |
+| A roster from before 0.2.0; a renewal's lookup; the request for a cell's key | Sound by reading |
