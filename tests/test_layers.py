@@ -71,6 +71,19 @@ def test_node_process_loads_no_optional_module(tmp_path):
     assert modules.isdisjoint({"_ssl", "click", "difflib", "sqlite3", "tempfile"})
 
 
+@pytest.mark.parametrize(
+    ("role", "unused_modules"),
+    [
+        ("relay", {"sqlite3", "ridgemesh.custody.store", "ridgemesh.gateway.log_store.store"}),
+        ("gateway", {"sqlite3"}),
+    ],
+)
+def test_role_loads_no_module_of_another_role(role, unused_modules):
+    code = f"import sys, ridgemesh.daemon.service, ridgemesh.node.certificates.{role}; print(*sys.modules)"
+    modules = subprocess.check_output([sys.executable, "-c", code], text=True, timeout=60).split()
+    assert unused_modules.isdisjoint(modules)
+
+
 def list_modules():
     """Return the path of each module by its dotted name."""
     paths = SOURCE_DIRECTORY.rglob("*.py")

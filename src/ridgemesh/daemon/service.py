@@ -26,7 +26,6 @@ from ridgemesh.daemon.api.routes import NodeApi
 from ridgemesh.daemon.devices.factory import create_modem
 from ridgemesh.daemon.driver import NodeDriver
 from ridgemesh.daemon.flash import FileFlash
-from ridgemesh.daemon.log_store_file import open_log_store
 from ridgemesh.daemon.port_file import PortFile
 from ridgemesh.daemon.schema import API_HOST
 from ridgemesh.daemon.tasks import wait_for_first, wait_for_stop_signal
@@ -208,6 +207,8 @@ class NodeService:
         layout, config = self._provisioned.layout, self._provisioned.config
         flash = log_flash = endpoint = None
         if config.role is Role.GATEWAY:
+            from ridgemesh.daemon.log_store_file import open_log_store
+
             flash = resources.enter_context(closing(FileFlash(layout.flash)))
             log_flash = resources.enter_context(
                 closing(open_log_store(layout.state_directory, config.log_store_mib))

@@ -3,17 +3,15 @@
 import struct
 from contextlib import suppress
 
-from ridgemesh.crypto.envelope import TAG_BYTES, Label
+from ridgemesh.crypto.envelope import Label
 from ridgemesh.crypto.roster import Member
 from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.delivery.command_keys import CommandKeys
-from ridgemesh.messaging.delivery.location_codec import WIDE_LOCATION, encode_location, parse_location
+from ridgemesh.messaging.delivery.location_codec import encode_location, parse_location
 from ridgemesh.messaging.model import FIX_AGE_S_MAX, Location
+from ridgemesh.node.certificates.packets import FIX_AGE_BYTES
 
-_FIX_AGE_BYTES = 3
 _KEY_RECIPIENT = b"distress"  # It separates the key from that of messages to `command`.
-
-ENCRYPTED_FIX_BYTES_MAX = TAG_BYTES + _FIX_AGE_BYTES + WIDE_LOCATION.size
 
 
 def encrypt_own_fix(context: MessagingContext, keys: CommandKeys) -> bytes:
@@ -22,7 +20,7 @@ def encrypt_own_fix(context: MessagingContext, keys: CommandKeys) -> bytes:
     if position is None:
         return b""
     fix_age_s = min(max(round(context.get_utc_s() - position.fixed_at_s), 0), FIX_AGE_S_MAX)
-    plaintext = fix_age_s.to_bytes(_FIX_AGE_BYTES) + encode_location(position.location)
+    plaintext = fix_age_s.to_bytes(FIX_AGE_BYTES) + encode_location(position.location)
     return keys.get_send_key(_KEY_RECIPIENT).encrypt_envelope(plaintext, Label.PROMPT)
 
 
@@ -31,5 +29,5 @@ def decrypt_fix(keys: CommandKeys, guest: Member, envelope: bytes) -> tuple[Loca
     for key in keys.generate_receive_keys(guest, _KEY_RECIPIENT):
         if result := key.decrypt_envelope(envelope):
             with suppress(ValueError, struct.error):
-                return parse_location(result[0][_FIX_AGE_BYTES:]), int.from_bytes(result[0][:_FIX_AGE_BYTES])
+                return parse_location(result[0][FIX_AGE_BYTES:]), int.from_bytes(result[0][:FIX_AGE_BYTES])
     return None

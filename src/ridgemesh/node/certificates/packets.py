@@ -6,11 +6,14 @@ from typing import NamedTuple
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.core.sizes import SIGNATURE_BYTES
 from ridgemesh.crypto.certificate import CERTIFICATE_BYTES_MAX, RefusalCause
+from ridgemesh.crypto.envelope import TAG_BYTES
 from ridgemesh.crypto.roster import Roster
 from ridgemesh.crypto.roster_format import NAME_BYTES_MAX
-from ridgemesh.node.certificates.distress import ENCRYPTED_FIX_BYTES_MAX
+from ridgemesh.messaging.delivery.location_codec import WIDE_LOCATION
 from ridgemesh.radio.wire.addresses import encode_addresses, parse_addresses
 
+FIX_AGE_BYTES = 3
+ENCRYPTED_FIX_BYTES_MAX = TAG_BYTES + FIX_AGE_BYTES + WIDE_LOCATION.size
 LOOKUP_ITEM_COUNT_MAX = 4
 HINT_COUNT_MAX = 12
 

@@ -8,8 +8,7 @@ import math
 from collections.abc import Callable
 
 from ridgemesh.core.sizes import SIGNATURE_BYTES
-from ridgemesh.node.certificates.distress import ENCRYPTED_FIX_BYTES_MAX
-from ridgemesh.node.certificates.packets import encode_distress
+from ridgemesh.node.certificates.packets import ENCRYPTED_FIX_BYTES_MAX, encode_distress
 from ridgemesh.node.updates.messages import (
     CERTIFICATE_OFFSET,
     CERTIFICATE_REQUEST,

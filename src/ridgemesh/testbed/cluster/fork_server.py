@@ -28,9 +28,10 @@ from ridgemesh.node.directory import load_node
 _PRELOADED_MODULES = (
     "encodings.idna",
     "ridgemesh.daemon.host",
-    "ridgemesh.node.coordinator",
-    "ridgemesh.node.gateway",
-    "ridgemesh.node.handheld",
+    "ridgemesh.daemon.log_store_file",
+    "ridgemesh.node.certificates.coordinator",
+    "ridgemesh.node.certificates.gateway",
+    "ridgemesh.node.certificates.handheld",
     "ridgemesh.node.recovery",
 )
 _STOP_SIGNALS = (signal.SIGHUP, signal.SIGINT, signal.SIGTERM)
