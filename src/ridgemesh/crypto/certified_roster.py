@@ -67,7 +67,7 @@ class CertifiedRoster(Roster):
         self.accepted_epoch_min = 0  # The epoch of the oldest district key that the node accepts.
         self.get_utc_s: Callable[[], float] = lambda: 0.0  # A relay has no clock.
         self.requested_call_sign = ""  # Cleared when the handheld sends its lookup.
-        self.absent_call_sign = ""  # That of the last lookup for which a gateway has no member.
+        self.absent_call_sign = ""  # The call sign of the last lookup that a gateway answered negatively.
         self._has_archive = has_archive
         self._suspension_ends_s: OrderedDict[int, float] = OrderedDict()  # By short address.
         self._missing_addresses: set[int] | None = None

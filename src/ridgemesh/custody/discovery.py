@@ -1,4 +1,4 @@
-"""When a handheld looks for neighbors, answers their probes, and tells its upstream whom it reaches."""
+"""Schedules a handheld's probes, offers, registrations, and reports of the members that it reaches."""
 
 import math
 from collections import OrderedDict
@@ -25,26 +25,26 @@ from ridgemesh.custody.wire import (
 from ridgemesh.radio.access.cells.side_channel import SEARCH_PRIORITY_S, compute_probe_duration_s
 from ridgemesh.radio.clock import compute_time_scale
 
-PROBE_AIRTIME_SHARE = 0.05  # Of the channel, for the probes of all handhelds in range together.
+PROBE_AIRTIME_SHARE = 0.05  # The combined airtime limit for the probes of all handhelds in range.
 
 _PROBE_BYTES = 20
-_BOOT_DELAY_S, _ISOLATION_DELAY_S = 60.0, 15.0  # A relay usually appears within these times.
-# Congestion is no dead zone: a handheld that decodes any relay's frames leaves the channel to the mesh.
+_BOOT_DELAY_S, _ISOLATION_DELAY_S = 60.0, 15.0  # A relay is usually found within these times.
+# A handheld that decodes any relay's frames is congested and not isolated, so it does not probe.
 _SILENCE_S, _EMERGENCY_SILENCE_S = 90.0, 20.0
-_LOW_DUTY_SILENCE_S = 600.0  # A relay that has used up its airtime is silent for minutes.
+_LOW_DUTY_SILENCE_S = 600.0  # A relay at its duty-cycle limit is silent for minutes.
 _EMERGENCY_DELAY_MAX_S = 60.0  # An audible relay may lack an uplink, or be unable to hear this handheld.
 _PROBE_INTERVAL_MIN_S, _PROBE_INTERVAL_GROWTH = 12.0, 1.5
 _EMERGENCY_PROBE_INTERVAL_S, _BUNDLE_PROBE_INTERVAL_S, _IDLE_PROBE_INTERVAL_S = 30.0, 90.0, 240.0
 _FIRST_IDLE_PROBE_S = 30.0
-_SEARCH_REQUEST_INTERVAL_S, _SEARCH_STEP_S = 10.0, 11.0  # The latter is for each frequency.
-# By the hop count of the handheld that offers. The better route answers first, and silences the others.
+_SEARCH_REQUEST_INTERVAL_S, _SEARCH_STEP_S = 10.0, 11.0  # `_SEARCH_STEP_S` is per frequency.
+# By the offering handheld's hop count. The shortest route answers first, and suppresses the other offers.
 _OFFER_DELAY_RANGES_S = (0.3, 4.0), (3.0, 7.0), (4.0, 12.0), (4.0, 12.0)
-_SIDE_OFFER_DELAY_SHARE = 0.35  # A prober listens only after its last frequency, and soon searches again.
-_SMALL_CROWD_COUNT = 8  # In a larger one, a source soon hears enough carriers without their offers.
-_RELAYED_OFFER_COUNT = 4  # Of the handhelds that have only an upstream, about this many answer a probe.
-_OFFER_COUNT = 2  # After this many other offers of a route as good, a handheld omits its own.
-_URGENT_PROBE_COUNT = 2  # The first for an emergency.
-_UPSTREAM_COUNT = 2  # It registers with this many, so that a modified one cannot hide it.
+_SIDE_OFFER_DELAY_SHARE = 0.35  # A prober listens only between its last probe and its next search.
+_SMALL_CROWD_COUNT = 8  # With more neighbors, a source discovers enough carriers without offers.
+_RELAYED_OFFER_COUNT = 4  # The expected number of offers from handhelds that have only an upstream.
+_OFFER_COUNT = 2  # A handheld suppresses its offer after this many offers of an equal or shorter route.
+_URGENT_PROBE_COUNT = 2  # The number of initial probes for an emergency that set `IS_URGENT`.
+_UPSTREAM_COUNT = 2  # Registering with several upstreams tolerates one that drops the reports.
 _REPORT_DELAY_S, _REPORT_RETRY_DELAY_S = 5.0, 90.0
 _PRESENCE_S = 1.5 * REGISTRATION_INTERVAL_S  # A dependent that is silent for longer counts as carried.
 _DEPENDENT_COUNT_MAX = 128
@@ -57,14 +57,14 @@ class _Dependent(NamedTuple):
 
 
 class Demand(NamedTuple):
-    """What a handheld's bundles need of discovery."""
+    """The discovery that a handheld's bundles require."""
 
-    has_bundles: bool = False  # For the network.
+    has_bundles: bool = False  # Some bundles need a route to the network.
     has_emergency: bool = False
     has_own_emergency: bool = False
     needs_carriers: bool = False
-    needs_upstreams: bool = False  # The present ones have taken a message twice, and brought no proof.
-    needs_detour: bool = False  # Three times. A route of the same length is then of use too.
+    needs_upstreams: bool = False  # Two handovers of a message have produced no proof.
+    needs_detour: bool = False  # Three handovers have failed, so a route of equal length is accepted.
 
 
 class PeerDiscovery:
@@ -83,7 +83,7 @@ class PeerDiscovery:
             SEARCH_PRIORITY_S if radio.has_side_channel else _SILENCE_S * compute_time_scale(parameters)
         )
         self._has_routine_bundles = parameters.allows_overtaking  # A low duty cycle allows only emergencies.
-        # An emergency leaves time for one search, which its probes would interrupt.
+        # An emergency's probes wait for one frequency scan, which they would interrupt.
         self._search_s = _SEARCH_STEP_S * parameters.frequency_count * radio.has_side_channel
         self._boot_s = self._connected_s = now_s
         self.isolation_start_s = self._boot_end_s  # Infinite while a relay is in range.
@@ -99,7 +99,7 @@ class PeerDiscovery:
         self._unreported: set[int] = set()
         self._report_due_s = math.inf
         self._probed_s, self._probe_count, self._probe_jitter = -math.inf, 0, 0.0
-        self._targeted_probe_s = -math.inf  # The earliest time for the next.
+        self._targeted_probe_s = -math.inf  # The earliest time of the next targeted probe.
 
     def update_state(self, now_s: float) -> bool:
         """Read the radio's state, and return whether it has changed."""
@@ -147,7 +147,7 @@ class PeerDiscovery:
     def record_dependents(
         self, next_hop: int, reaches: Iterable[Reach], is_registration: bool, now_s: float
     ) -> None:
-        """Note that `next_hop` reaches these members. A bundle only confirms a known way, or adds a first."""
+        """Record that `next_hop` reaches `reaches`. Only a registration changes a current route."""
         for member, _, hop_count in reaches:
             previous = self._dependents.get(member)
             dependent = _Dependent(next_hop, min(hop_count + 1, NO_ROUTE), now_s)
@@ -162,7 +162,7 @@ class PeerDiscovery:
             )
 
     def record_carried_sources(self, sources: Iterable[int], now_s: float) -> None:
-        """Report the members whose bundles this handheld has carried to a route. It may return to them."""
+        """Report the `sources` of bundles that this handheld has carried, since it may meet them again."""
         for source in sources:
             dependent = self._dependents.get(source)
             if dependent is None or now_s > dependent.heard_s + REGISTRATION_INTERVAL_S:
@@ -181,7 +181,7 @@ class PeerDiscovery:
             links.schedule_probe(sender, packet.channel, now_s)
 
     def answer_probe(self, prober: int, probe: PeerPacket, now_s: float) -> None:
-        """A request with an outdated echo counts as a probe for this handheld alone."""
+        """Schedule an offer to `prober`. A request with an outdated echo is treated as a targeted probe."""
         links, is_urgent = self._links, bool(probe.flags & PeerFlag.IS_URGENT)
         self.update_state(now_s)
         neighbor, crowd_count = links.get_neighbor(prober, now_s), links.count_crowd(now_s)
@@ -232,7 +232,7 @@ class PeerDiscovery:
             self._report_due_s = min(self._report_due_s, now_s + delay_s)
 
     def _take_unreported(self, now_s: float) -> list[Reach]:
-        """Each report also renews the members in reach, so that a team needs one in an interval."""
+        """Return and clear the pending reaches. Members in reach are included, to batch their renewals."""
         self._unreported.update(member for member in self._dependents if self.is_in_reach(member, now_s))
         reaches = [
             Reach(member, self._address, hop_count if now_s < heard_s + _PRESENCE_S else NO_ROUTE)
@@ -249,10 +249,10 @@ class PeerDiscovery:
                 self._schedule_report((reach.member for reach in reaches), _REPORT_RETRY_DELAY_S, now_s)
 
     def _register(self, now_s: float) -> float:
-        """Return when the next registration is due."""
+        """Send a registration if one is due, and return the time of the next."""
         links = self._links
         upstreams = [other for other in links.list_upstreams(now_s) if other.hop_count < links.hop_count]
-        del upstreams[1 : 1 - _UPSTREAM_COUNT]  # The best and the newest remain.
+        del upstreams[1 : 1 - _UPSTREAM_COUNT]  # Keep the best and the newest upstream.
         if now_s >= self._report_due_s and upstreams:
             self._report_due_s = math.inf
             for upstream in upstreams:
@@ -269,7 +269,7 @@ class PeerDiscovery:
         return due_s
 
     def _probe(self, demand: Demand, now_s: float) -> float:
-        """Return when the next probe is due."""
+        """Send a probe if one is due, and return the time of the next."""
         links = self._links
         has_upstream = links.hop_count != NO_ROUTE
         self._probe_jitter = self._probe_jitter or self._random.uniform(0.7, 1.3)
@@ -308,5 +308,5 @@ class PeerDiscovery:
             upstream.registered_s = now_s
 
     def restart_probes(self) -> None:
-        """Probe at the shortest interval again, because this handheld has a new bundle."""
+        """Reset the probe backoff. Call it when this handheld has a new bundle."""
         self._probe_count = 0

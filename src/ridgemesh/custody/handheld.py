@@ -1,7 +1,8 @@
-"""Custody at a handheld: it forwards, carries and opens bundles.
+"""Custody at a handheld: it forwards, carries and decrypts bundles.
 
-A bundle goes to the first of these that exists: its destination, the neighbor that reaches that, a gateway,
-or the upstream. Without any, its holder keeps it. Only its source makes copies, for carriers.
+The next hop is the first of these that exists: the destination, a neighbor that reaches the destination, a
+gateway, or the upstream. Without a next hop, the bundle stays stored. Only its source makes copies for
+carriers.
 """
 
 import math
@@ -35,26 +36,26 @@ from ridgemesh.custody.wire import (
 )
 from ridgemesh.radio.access.cells.side_channel import compute_probe_duration_s
 
-COPY_AIRTIME_SHARE = 0.15  # Of the channel, for the routine copies of all handhelds in range together.
+COPY_AIRTIME_SHARE = 0.15  # The combined airtime limit for the routine copies of all handhelds in range.
 
-# Routine bundles on their way to a gateway. A congested route then lowers their rate.
+# The limit on outstanding routine uploads to a gateway, which adapts their rate to congestion.
 _UPLOAD_WINDOW, _CELL_UPLOAD_WINDOW = 2, 5
-_RECEIPT_DELAY_S = 40.0  # A message that has been passed on by then needs no receipt to the network.
+_RECEIPT_DELAY_S = 40.0  # A message that is forwarded within this time needs no receipt to the network.
 _DETOUR_ATTEMPT_COUNT = 3
 _LOW_DUTY_COPY_COUNT, _LOW_DUTY_RECEIPT_TIMEOUT_S = 2, 180.0
 _RECEIPT_TIMEOUT_S, _EMERGENCY_RECEIPT_TIMEOUT_S = 75.0, 20.0
 _CELL_RECEIPT_TIMEOUT_S = 110.0  # A busy tree takes over 75 s for a bundle and its proof.
-# From a handover until a message that is still unproven is handed over again.
+# The backoff between handovers of an unproven message.
 _RETRY_GROWTH = 1.5
 _RETRY_INTERVAL_S, _EMERGENCY_RETRY_INTERVAL_S = 150.0, 40.0
 _RETRY_INTERVAL_MAX_S, _EMERGENCY_RETRY_INTERVAL_MAX_S = 1800.0, 300.0
-_WAITING_INTERVAL_S = 1800.0  # The same after a gateway has taken it. That gateway may lose its disk.
-_DUPLICATE_AGE_S = 30.0  # A bundle that returns so soon after its handover follows a lost receipt.
+_WAITING_INTERVAL_S = 1800.0  # The retry interval after a gateway's receipt, in case it loses its disk.
+_DUPLICATE_AGE_S = 30.0  # A bundle received again within this time of its handover indicates a lost receipt.
 _PROBED_ATTEMPT_COUNT = 5  # After this many handovers, the recipient is probably off.
 _RECEIPT_BYTES = 30
 _LISTENING_S = 2.5  # After a probe, its sender is certain to be on its side frequency for this long.
 _LISTENING_TIMEOUT_S = 90.0  # If no carrier is heard for this long, a copy is sent regardless.
-_NEWCOMER_DELAY_S = 300.0  # By then, each handheld that was in range from the start has been heard.
+_NEWCOMER_DELAY_S = 300.0  # Handhelds that were in range from the start are discovered within this time.
 _STATE_INTERVAL_S, _BUSY_INTERVAL_S, _IDLE_INTERVAL_S = 2.0, 1.0, 30.0
 
 
@@ -82,13 +83,13 @@ class HandheldCustody:
         self._discovery = PeerDiscovery(address, radio, self._links, parameters, random, now_s)
         self._own = OwnBundles(address, endpoint, self.store, self._discovery, parameters.allows_overtaking)
         self._uploads: dict[bytes, tuple[Packet, float]] = {}  # By key, each with its timeout.
-        self._delayed_receipts: dict[bytes, tuple[int, float]] = {}  # By key, with the target and the time.
+        self._delayed_receipts: dict[bytes, tuple[int, float]] = {}  # The target and due time, by key.
         self._handover_times_s: OrderedDict[bytes, float] = OrderedDict()  # By key.
         self._copy_allowed_s = self._state_due_s = self._proven_s = -math.inf
         self._pending_count = 0
         self._probe_duration_s = compute_probe_duration_s(parameters)
         for entry in self.store.list_entries():
-            if entry.status == CustodyStatus.WAITING:  # A gateway that has its proof sends that first.
+            if entry.status == CustodyStatus.WAITING:  # Gives a gateway time to send the proof first.
                 entry.due_s = self.store.get_time_s(now_s) + _RETRY_INTERVAL_S
         self.timer_s = now_s if self.store.entry_count else self._discovery.isolation_start_s
 
@@ -119,7 +120,7 @@ class HandheldCustody:
                 self._receive_network_packet(packet, now_s)
 
     def find_custody(self, message_id: bytes) -> Custody | None:
-        """Return who last took a copy of this handheld's pending message."""
+        """Return the last holder of a copy of this handheld's pending message."""
         for entry in self.store.list_entries():
             if (
                 entry.holder
@@ -130,7 +131,7 @@ class HandheldCustody:
         return None
 
     def get_status(self, now_s: float) -> dict[str, Any]:
-        """Describe the handheld through which this one has a route, and what it holds for other members."""
+        """Return the upstream handheld, and a summary of the bundles stored for other members."""
         get_call_sign = self._roster.get_call_sign
         upstreams = [] if self._discovery.is_connected else self._links.list_upstreams(now_s)
         entries = [entry for entry in self.store.list_entries() if entry.depositor]
@@ -184,7 +185,7 @@ class HandheldCustody:
             discovery.answer_probe(sender, packet, now_s)
         elif packet.peer_type is not PeerType.PROBE:
             discovery.observe_packet(sender, packet, now_s)
-        if packet.peer_type is PeerType.BUNDLE and not is_addressed:  # A proof cannot be outdated.
+        if packet.peer_type is PeerType.BUNDLE and not is_addressed:  # A proof needs no freshness check.
             bundle = parse_bundle(packet.body)
             is_held = any(entry.id_prefix == bundle.id_prefix for entry in self.store.list_entries())
             if bundle.is_proof and is_held and is_bundle_valid(bundle, self._roster):
@@ -196,7 +197,7 @@ class HandheldCustody:
         self._discovery.update_state(now_s)
         match packet.peer_type:
             case PeerType.OFFER:
-                links.finish_requests(target=sender)  # The offer brings the neighbor's new token.
+                links.finish_requests(target=sender)  # The offer has the neighbor's new token.
                 if now_s > neighbor.registered_s + _RECEIPT_TIMEOUT_S:  # It may have restarted.
                     neighbor.registered_s = -math.inf
                 neighbor.is_dependent = False
@@ -221,7 +222,7 @@ class HandheldCustody:
                     links.send_reply(neighbor, PeerType.RECEIPT, answer.encode(), bundle.is_emergency, now_s)
 
     def _retry_elsewhere(self, upstream: int, now_s: float) -> None:
-        """Give `upstream` the messages that others have taken without bringing a proof."""
+        """Expedite the retry, for `upstream`, of messages whose other holders have returned no proof."""
         for entry in self.store.list_entries():
             if (
                 entry.holder not in (0, upstream)
@@ -236,7 +237,7 @@ class HandheldCustody:
         """Return the receipt, or None if the proof that this handheld sends next replaces it."""
         store, roster = self.store, self._roster
         refusal = Receipt(CustodyStatus.FULL, bundle.key)
-        # This handheld may lack the certificate of a signer. It then passes the proof on, and ignores it.
+        # Without the signer's certificate, this handheld forwards a proof but does not apply it.
         is_valid, is_unknown = is_bundle_valid(bundle, roster), roster.get_member(bundle.source) is None
         is_plausible = is_unknown and has_member_endpoints(bundle.source, bundle.destination, roster)
         if not (is_valid or is_plausible) or bundle.source == self._address:
@@ -272,7 +273,7 @@ class HandheldCustody:
         return Receipt(CustodyStatus.FORWARDED if is_moving else CustodyStatus.CARRIED, bundle.key)
 
     def _apply_proof(self, proof: Bundle, now_s: float) -> None:
-        """Only a verified proof removes another holder's copy before that has been handed over."""
+        """Apply the verified `proof`, and remove the stored copies of its message."""
         if proof.destination == self._address:
             self._endpoint.apply_proof(proof, now_s)
             self._own.scan_due_s = self._proven_s = now_s
@@ -291,7 +292,7 @@ class HandheldCustody:
             record.unconfirmed_carriers.discard(holder)
             record.carriers.add(holder)
         if status is not CustodyStatus.FULL:
-            # An SOS stays with each holder until its proof, so that its holder can tell that none has come.
+            # Each holder keeps an SOS until its proof, so that it can report the SOS as unconfirmed.
             is_kept = (entry.is_emergency or is_own) and not entry.is_proof
             if not (is_kept or (is_own and is_carried)):
                 self._finish_handover(entry, now_s)
@@ -316,8 +317,8 @@ class HandheldCustody:
         links, discovery = self._links, self._discovery
         neighbors = [links.get_neighbor(entry.destination, now_s)]
         if neighbors[0] and not neighbors[0].hop_count and self._radio.is_intermittent:
-            neighbors = []  # It has a cell of its own, and listens there.
-        # A bundle that a neighbor has passed inward gets only one more hop, and so cannot loop.
+            neighbors = []  # The destination listens on its own cell's frequency.
+        # An inbound bundle from a neighbor gets only one more hop, and so cannot loop.
         if not (entry.is_inbound and self._roster.get_role(entry.depositor) is Role.HANDHELD):
             next_hop = discovery.find_next_hop(entry.destination, now_s)
             neighbors += [next_hop] * (next_hop is not None and next_hop.address != entry.depositor)
@@ -338,7 +339,7 @@ class HandheldCustody:
             ]
         elif entry.depositor or self._own.get_record(entry, now_s).needs_gateway:
             routes.append(UPLINK_ADDRESS)
-        # A proof returns as its message came. After a handover without a proof, the next route has its turn.
+        # A proof takes the reverse path of its message. After an unproven handover, the next route is used.
         addresses = [route.address if isinstance(route, PeerNeighbor) else route for route in routes]
         index = (
             addresses.index(entry.holder) + bool(entry.attempt_count)
@@ -381,7 +382,7 @@ class HandheldCustody:
         self.timer_s = min(due_s if due_s > now_s else now_s + _BUSY_INTERVAL_S, links.get_timer())
 
     def _rank_entry(self, entry: Entry, now_s: float) -> tuple[bool, bool, int, float]:
-        """Emergencies go first, then proofs, then texts. A position has the shortest lifetime."""
+        """Return the sort key: emergencies, proofs, texts, and last positions, which expire first."""
         own_class = 0 if entry.depositor else self._own.get_record(entry, now_s).message_class
         return not entry.is_emergency, not entry.is_proof, own_class, -(entry.expiry_s // 3600)
 
@@ -401,7 +402,7 @@ class HandheldCustody:
         if len(self._uploads) >= window and not (entry.is_emergency or (is_live and entry.is_proof)):
             return
         if self._radio.has_side_channel and not entry.is_emergency and self._is_emergency_queued():
-            return  # One grant would cover both, and a longer one comes later and is lost more often.
+            return  # Both would share one longer grant, with more latency and loss.
         bundle = self.store.read_bundle(entry, now_s)
         packet = bundle and bundle._replace(is_live=is_live).create_packet(self._address, UPLINK_ADDRESS)
         if not (packet and self._radio.send_packet(packet, now_s)):
@@ -441,7 +442,7 @@ class HandheldCustody:
         insert_bounded(self._handover_times_s, entry.key, now_s, HANDHELD_LIMITS.slot_count)
 
     def _copy_to_carriers(self, entries: list[Entry], now_s: float) -> Demand:
-        """Give one of the own bundles among `entries`, which have no working route, to one more carrier."""
+        """Copy one of this node's bundles in `entries`, which lack a working route, to another carrier."""
         links = self._links
         emergencies = [entry for entry in entries if entry.is_emergency]
         is_working = not emergencies and self._has_working_upstream(now_s)
@@ -480,13 +481,13 @@ class HandheldCustody:
         return demand
 
     def _has_working_upstream(self, now_s: float) -> bool:
-        """An upstream that brings other proofs is only slow. Probes and detours would delay it more."""
+        """An upstream that delivers other proofs is only slow, and probes or rerouting would add delay."""
         return self._radio.has_side_channel and now_s < self._proven_s + 2 * _RETRY_INTERVAL_S
 
     def _select_listening_carriers(
         self, candidates: list[PeerNeighbor], record: OwnBundle, now_s: float
     ) -> list[PeerNeighbor]:
-        """Between its exchanges, a neighbor searches other frequencies. A newcomer may soon leave again."""
+        """Between its exchanges, a neighbor searches other frequencies. A new neighbor may soon be gone."""
         since_s = now_s - self._probe_duration_s - _LISTENING_S
         listening = [other for other in candidates if other.overheard_s > since_s]
         if not listening and now_s > max(self._copy_allowed_s, record.created_s) + _LISTENING_TIMEOUT_S:
@@ -534,7 +535,7 @@ class HandheldCustody:
 
 
 def _needs_detour(entry: Entry) -> bool:
-    """Only its source may send a bundle sideways. A teammate usually has the same, congested upstream."""
+    """Only the source may use a route of equal length, as teammates usually share a congested upstream."""
     return not entry.depositor and entry.attempt_count >= _DETOUR_ATTEMPT_COUNT
 
 

@@ -22,7 +22,7 @@ from ridgemesh.radio.clock import compute_time_scale
 
 HANDHELD_HOP_COUNT_MAX = 2
 NEIGHBOR_COUNT_MAX = 64
-FAILURE_COUNT_MAX = 7  # With this many unanswered requests in a row, a neighbor is no route.
+FAILURE_COUNT_MAX = 7  # After this many consecutive unanswered requests, a neighbor is excluded from routes.
 # A token bucket limits all that a handheld sends to others. Emergencies may overdraw it by another burst.
 AIRTIME_SHARE, SIDE_AIRTIME_SHARE, AIRTIME_BURST_S = 0.1, 0.35, 10.0
 
@@ -32,11 +32,12 @@ _FRAGMENT_BYTES, _FRAME_OVERHEAD_BYTES = 115, 16
 _POLL_INTERVAL_S = 0.3
 _QUEUE_TIMEOUT_S = 60.0
 _ANSWER_TIMEOUT_RANGE_S = 5.0, 7.0
-_SIDE_TIMEOUT_RANGE_S = 2.8, 3.6  # No gap or silence delays an answer on a side channel.
-_SIDE_FAILURE_WEIGHT = 0.5  # A request there often meets a search step, or the end of a visit.
-_BACKOFF_S, _BACKOFF_MAX_S = 4.0, 32.0  # A shorter one repeats a collision with a hidden relay's retries.
-_ABSENT_BACKOFF_S, _ABSENT_BACKOFF_MAX_S = 30.0, 600.0  # From `FAILURE_COUNT_MAX` on. A probe ends it.
-# A retry toward a handheld that waits for the channel collides there with a relay, which it cannot sense.
+_SIDE_TIMEOUT_RANGE_S = 2.8, 3.6  # A side channel has no gaps or silences that delay a reply.
+# Requests on a side channel often fail during a scan step or at the end of a visit.
+_SIDE_FAILURE_WEIGHT = 0.5
+_BACKOFF_S, _BACKOFF_MAX_S = 4.0, 32.0  # A shorter backoff collides again with a hidden relay's retries.
+_ABSENT_BACKOFF_S, _ABSENT_BACKOFF_MAX_S = 30.0, 600.0  # From `FAILURE_COUNT_MAX` failures. Reset by a probe.
+# A retry to a congested handheld collides there with a relay that the sender cannot sense.
 _CONGESTED_DELAY_S, _CONGESTED_TIMEOUT_FACTOR, _DELAY_GAIN = 5.0, 2.5, 0.3
 _CHANNEL_NOTICE_COUNT = 3
 _CROWD_MEMORY_S = 900.0
@@ -45,8 +46,8 @@ _INVITATION_INTERVAL_S, _INVITATION_TIMEOUT_S = 6.0, 60.0
 _OFFER_LIFETIME_S = 30.0  # Invitations follow an offer for this long, because the first request may be lost.
 _OPENING_S = 0.5  # After a visitor's packet, requests to it may be queued for this long.
 _VISIT_S = 2.5  # Requests to other neighbors wait for this long.
-_VISIT_REQUEST_COUNT = 4  # Of those to one neighbor that await their receipts.
-_QUEUED_BYTES_MAX = 280  # Below this, one more request joins the radio's queue.
+_VISIT_REQUEST_COUNT = 4  # The maximum of outstanding requests to one neighbor.
+_QUEUED_BYTES_MAX = 280  # A further request is queued at the radio only below this backlog.
 _VISIT_TIMEOUT_S = 6.0  # A visitor sends its receipts after the last request of any neighbor.
 
 
@@ -59,17 +60,17 @@ class PeerNeighbor:
     is_congested: bool = False
     hop_count: int = NO_ROUTE
     heard_s: float = -math.inf
-    overheard_s: float = -math.inf  # Of its last packet, to any target.
+    overheard_s: float = -math.inf  # The time of its last packet to any target.
     failure_count: float = 0
     retry_s: float = -math.inf
-    registered_s: float = -math.inf  # When it last confirmed this node's registration.
-    verified_s: float = -math.inf  # When it last echoed a current token.
-    met_s: float = -math.inf  # When it came into range.
-    is_dependent: bool = False  # It has registered here, so its route may be this node.
-    opening_s: float = -math.inf  # If it is intermittent: when this node may last answer its invitation.
+    registered_s: float = -math.inf  # When the neighbor last confirmed this node's registration.
+    verified_s: float = -math.inf  # When the neighbor last echoed a current token.
+    met_s: float = -math.inf  # When the neighbor came into range.
+    is_dependent: bool = False  # The neighbor has registered here, so it may route through this node.
+    opening_s: float = -math.inf  # The start of an intermittent neighbor's last receive window.
 
     def get_ready_s(self, now_s: float) -> float:
-        """Return when a request may go to this neighbor. Without any invitation, one goes blindly at last."""
+        """Return the earliest time for a request: in a receive window, or after `_INVITATION_TIMEOUT_S`."""
         is_closed = now_s > self.opening_s + _OPENING_S
         return max(self.retry_s, self.opening_s + _INVITATION_TIMEOUT_S * is_closed)
 
@@ -80,11 +81,11 @@ class _Reply:
     packet: PeerPacket
     channel: int
     is_emergency: bool
-    rival_count_max: float = math.inf  # It is dropped after this many other offers to its target.
+    rival_count_max: float = math.inf  # The reply is dropped after this many other offers to its target.
 
 
 class Request(NamedTuple):
-    """It awaits a receipt for `key`."""
+    """An outstanding request to `target`, which awaits a receipt for `key`."""
 
     target: int
     key: bytes
@@ -103,7 +104,7 @@ def _record_cell_channel(neighbor: PeerNeighbor, packet: PeerPacket) -> None:
 
 
 class NeighborLinks:
-    """Its owner keeps `hop_count` current, and starts a request only if `can_request`."""
+    """The caller updates `hop_count`, and starts a request only if `can_request` returns True."""
 
     def __init__(
         self, address: int, radio: NeighborRadio, parameters: RadioParameters, random: Random
@@ -117,11 +118,11 @@ class NeighborLinks:
         self._time_scale = compute_time_scale(parameters)
         self._neighbors: OrderedDict[int, PeerNeighbor] = OrderedDict()
         self._crowd_times_s: OrderedDict[int, float] = OrderedDict()  # When each was last heard.
-        self._tokens: list[tuple[bytes, float]] = []  # The newest first, each with its creation time.
+        self._tokens: list[tuple[bytes, float]] = []  # (token, creation time), newest first.
         self._replies: list[_Reply] = []
         self._sequence = 0
         self._queue_delay_s = 0.0  # A moving average.
-        self._dependents_channel, self._notice_count = -1, 0  # Where they listen, or -1 without any.
+        self._dependents_channel, self._notice_count = -1, 0  # The channel is -1 without dependents.
         self._sent_s = self._budget_ready_s = self._offered_s = self._visit_end_s = -math.inf
         self._airtime_share = min(
             SIDE_AIRTIME_SHARE if radio.has_side_channel else AIRTIME_SHARE,
@@ -137,7 +138,7 @@ class NeighborLinks:
         return is_idle and now_s >= self._get_allowed_s(is_emergency)
 
     def can_request(self, neighbor: PeerNeighbor, key: bytes, is_emergency: bool, now_s: float) -> bool:
-        """A visit is short, so its requests are pipelined. Others wait for the receipt of the last."""
+        """Requests in a visit are pipelined, because it is short. All other requests are stop-and-wait."""
         if not self._is_visit(neighbor):
             return self.can_send(is_emergency, now_s) and now_s >= self._visit_end_s
         targets = [request.target for request in self._timeouts_s]
@@ -171,7 +172,7 @@ class NeighborLinks:
         return neighbor if neighbor and now_s < neighbor.heard_s + REACH_LIFETIME_S else None
 
     def list_neighbors(self, now_s: float) -> list[PeerNeighbor]:
-        """Return the handhelds that have answered lately."""
+        """Return the unexpired neighbors with fewer than `FAILURE_COUNT_MAX` failures."""
         neighbors = (self.get_neighbor(address, now_s) for address in self._neighbors)
         return [other for other in neighbors if other and other.failure_count < FAILURE_COUNT_MAX]
 
@@ -189,7 +190,7 @@ class NeighborLinks:
         return 1 + sum(now_s < heard_s + _CROWD_MEMORY_S for heard_s in self._crowd_times_s.values())
 
     def receive_packet(self, sender: int, packet: PeerPacket, now_s: float) -> PeerNeighbor | None:
-        """Return the sender's record if `packet` is for this node and is no recording."""
+        """Return the sender's record if `packet` is for this node and is not a replay."""
         if packet.hop_count:
             self._crowd_times_s.pop(sender, None)
             insert_bounded(self._crowd_times_s, sender, now_s, NEIGHBOR_COUNT_MAX)
@@ -207,7 +208,7 @@ class NeighborLinks:
         if known:
             known.channel, known.opening_s = packet.channel, opening_s
             known.is_congested, known.overheard_s = is_congested, now_s
-            # An audible neighbor that does not answer is busy. Probes for another would add to its load.
+            # An audible neighbor that does not reply is busy. Probing for another would add to its load.
             if now_s < known.verified_s + _TOKEN_INTERVAL_S and packet.hop_count == known.hop_count:
                 known.failure_count = min(known.failure_count, FAILURE_COUNT_MAX // 2)
                 known.retry_s = min(known.retry_s, now_s + _BACKOFF_MAX_S)
@@ -235,7 +236,7 @@ class NeighborLinks:
             now_s + delay_s * self._time_scale,
         )
         is_emergency = probe.peer_type is PeerType.PROBE and bool(probe.flags & PeerFlag.HAS_EMERGENCY)
-        for item in self._queued if is_emergency else ():  # A search would hold these, and so the offer.
+        for item in self._queued if is_emergency else ():  # A search would block these and the offer.
             if not (item.packet.is_emergency or isinstance(item.cause, Request)):
                 self._radio.cancel_packet(item.packet)
         self._add_reply(_Reply(due_s, offer, probe.channel, is_emergency, rival_count_max))
@@ -252,10 +253,7 @@ class NeighborLinks:
         self._add_reply(_Reply(due_s, PeerPacket(PeerType.PROBE, target), channel, False))
 
     def invite_dependents(self, now_s: float) -> float:
-        """Let the registered neighbors of an intermittent handheld send, or follow it to another channel.
-
-        Return when that is next due.
-        """
+        """Announce a receive window or a channel change to the dependents, and return the next due time."""
         if now_s > self._offered_s + _OFFER_LIFETIME_S and not any(
             o.is_dependent and now_s < o.verified_s + _CROWD_MEMORY_S for o in self._neighbors.values()
         ):
@@ -278,7 +276,7 @@ class NeighborLinks:
     def send_request(
         self, neighbor: PeerNeighbor, packet: PeerPacket, key: bytes, is_emergency: bool, now_s: float
     ) -> None:
-        """After an unanswered request, the neighbor may be listening on another channel."""
+        """Send `packet`. The last attempt uses all channels, in case the neighbor has changed its channel."""
         is_last = neighbor.failure_count == FAILURE_COUNT_MAX - self._get_failure_weight(neighbor)
         channel = None if is_last and not self._is_visit(neighbor) else neighbor.channel
         request = Request(neighbor.address, key)
@@ -362,7 +360,7 @@ class NeighborLinks:
             )
             return self._random.uniform(backoff_s / 2, backoff_s)
         if neighbor.opening_s > -math.inf and failure_count < FAILURE_COUNT_MAX / 2:
-            return 0.0  # Its next invitation is the backoff.
+            return 0.0  # The wait for the next invitation serves as the backoff.
         backoff_s = min(_BACKOFF_S * 2**failure_count, _BACKOFF_MAX_S)
         return self._random.uniform(0, backoff_s * self._get_failure_weight(neighbor) ** 2)
 
@@ -378,7 +376,7 @@ class NeighborLinks:
         self._replies = [*others, reply][-_REPLY_COUNT_MAX:]
 
     def _suppress_offers(self, packet: PeerPacket) -> None:
-        """In a crowd, most offers are already in the radio's queue when the first is heard."""
+        """Count `packet` against competing offers, including one that is already in the radio's queue."""
         queued = [(item.cause, item.packet) for item in self._queued if isinstance(item.cause, _Reply)]
         for reply in (*self._replies, *(reply for reply, _ in queued)):
             is_rival = packet.peer_type is PeerType.OFFER and packet.target == reply.packet.target
@@ -397,13 +395,16 @@ class NeighborLinks:
         now_s: float,
         cause: Request | _Reply | None = None,
     ) -> None:
-        """A bundle has no sequence, so that the fragments of several attempts can complete it."""
+        """Queue `packet`.
+
+        A bundle has `sequence` 0, so that fragments of several attempts can be combined.
+        """
         if not self._tokens or now_s > self._tokens[0][1] + _TOKEN_INTERVAL_S:
             self._tokens = [(self._random.randbytes(TOKEN_BYTES), now_s), *self._tokens][:_TOKEN_COUNT]
         self._sequence = (self._sequence + 1) % SEQUENCE_COUNT
         if packet.peer_type is not PeerType.PROBE:
             is_congested = self._queue_delay_s > _CONGESTED_DELAY_S * self._time_scale
-            if self._radio.has_side_channel:  # Its answers may also wait for the budget.
+            if self._radio.has_side_channel:  # Replies may also wait for the airtime budget.
                 is_congested |= self._budget_ready_s > now_s - self._burst_period_s / 2
             flags = (
                 PeerFlag.IS_INTERMITTENT * self._radio.is_intermittent | PeerFlag.IS_CONGESTED * is_congested

@@ -1,4 +1,4 @@
-"""What custody uses of an endpoint's messaging and of a handheld's radio."""
+"""The interfaces that custody requires of an endpoint's messaging and of a handheld's radio."""
 
 from enum import IntEnum
 from typing import NamedTuple, Protocol
@@ -11,12 +11,12 @@ from ridgemesh.custody.wire import CustodyStatus
 class MessageClass(IntEnum):
     EMERGENCY = 0
     ROUTINE = 1
-    GROUP_COPY = 2  # One of many, so its timeout is no reason to leave it with a gateway.
+    GROUP_COPY = 2  # One copy of a group message. Its timeout does not cause a deposit at a gateway.
     POSITION = 3
 
 
 class PendingMessage(NamedTuple):
-    """A message in the outbox, which goes on retrying it whoever holds a copy."""
+    """A message in the outbox, which retries it regardless of custody."""
 
     id_prefix: bytes
     destination: int
@@ -26,7 +26,7 @@ class PendingMessage(NamedTuple):
 
 
 class Custody(NamedTuple):
-    """Who last took a copy of a pending message."""
+    """The last holder of a copy of a pending message."""
 
     status: CustodyStatus
     holder: int
@@ -57,7 +57,7 @@ class NeighborRadio(Protocol):
 
     @property
     def is_intermittent(self) -> bool:
-        """Whether this handheld hears others only for a few seconds after each of its own packets."""
+        """Whether this handheld receives only for a few seconds after each of its own packets."""
 
     def get_listening_channel(self, now_s: float) -> int:
         """Return what another handheld passes to `send_to_handhelds` to reach this one. It is below 16."""
@@ -69,7 +69,7 @@ class NeighborRadio(Protocol):
         """Listen on the `channel` of an upstream, or with None on the default one."""
 
     def expedite_search(self, now_s: float) -> None:
-        """Look for a relay without long pauses, for the next minute."""
+        """Shorten the pauses of the scan for a relay, for the next minute."""
 
     def is_connected(self, now_s: float) -> bool:
         """Return whether a relay with an uplink is in range."""

@@ -33,7 +33,7 @@ class MessageEntry(NamedTuple):
     saved_at_s: float  # Unix time of the coordinator that logged it first.
     expiry_s: int = 0  # 0 if a recipient logged it.
     is_prompt: bool = True
-    carried_s: int = 0  # The age at which another handheld brought it. It excludes `expiry_s`.
+    carried_s: int = 0  # The message's age when a carrier delivered it. Excludes `expiry_s`.
 
     def compute_key(self) -> bytes:
         """Return the same value at every coordinator that logs this message independently."""

@@ -7,7 +7,7 @@ from ridgemesh.core.radio_packet import Packet
 
 POLL_INTERVAL_S = 1.0
 
-_PROFILE_GATEWAY_COUNT = 12  # `BACKBONE_PROFILE` is sized for so many.
+_PROFILE_GATEWAY_COUNT = 12  # The gateway count for which `BACKBONE_PROFILE` is sized.
 
 
 class PacketNetwork(Protocol):
@@ -33,7 +33,7 @@ class PacketNetwork(Protocol):
 
     @property
     def paces_senders(self) -> bool:
-        """Whether the network gives each sender its turn, so that a slow proof is no sign of contention."""
+        """Whether the network schedules the senders, so that a slow proof does not indicate contention."""
 
     def can_reach(self, destination: int, now_s: float) -> bool: ...
 

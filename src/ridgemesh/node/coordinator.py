@@ -39,9 +39,9 @@ from ridgemesh.radio.wire.routing_items import MESH_TIME_MAX_S
 _ATTACHMENT_QUERY_INTERVAL_S = 300.0
 _PEER_SILENCE_S = 1.5 * HEARTBEAT_INTERVAL_S
 _MESH_TIME_DELAY_MAX_S = 15.0
-# In a region, a backlog usually means a busy hub. A packet that is 10 s late cannot pass a challenge.
+# In a region, a backlog usually means a congested hub, and a packet that is 10 s late fails its challenge.
 _DISTRICT_COORDINATOR_COUNT_MAX, _REGION_WAIT_S_MAX = 20, 3.0
-_FIRST_MESH_QUERY_COUNT, _PERIODIC_MESH_QUERY_COUNT = 16, 4  # Of gateways. Most share one timebase.
+_FIRST_MESH_QUERY_COUNT, _PERIODIC_MESH_QUERY_COUNT = 16, 4  # Gateways per query. Most share one timebase.
 _OUTAGE_DETECTION_S = 90.0  # A session stays ready for up to this long after the hub has lost its path.
 
 
@@ -315,7 +315,8 @@ class CoordinatorNode(BackboneEndpointNode):
         elif message.message_type == MessageType.ANNOUNCE_SLOT:
             self._pacer.receive_message(message.sender.short_address, message.content, now_s)
         elif message.message_type != MessageType.DELIVERY or self._session.is_ready:
-            # The sender repeats an earlier delivery, whose result and proof could not leave yet.
+            # A delivery before the session is ready is dropped, because no result could be sent.
+            # Its sender retries.
             self._transport.receive_message(message, now_s)
             if message.message_type == MessageType.OBSERVATIONS and self.messenger.custody:
                 handhelds = parse_attachment_batch(message.content).list_recent_handhelds()

@@ -81,7 +81,7 @@ def list_outsider_packets(parts: Iterable[Packet]) -> list[Packet]:
 
 
 class Reassembler:
-    """Evicts bulk fragments, and then the oldest. An evicted one returns with the sender's next attempt."""
+    """Evicts bulk fragments, and then the oldest. The sender's next attempt resends an evicted fragment."""
 
     def __init__(self, arena: Arena) -> None:
         self._fragments = PacketQueue(arena.allocate_region("radio_reassembly", _REASSEMBLY_BYTES))

@@ -29,7 +29,7 @@ class HandheldNetwork(RadioNetwork):
 
     _router: HandheldRouter
     _announce_pause_end_s = -math.inf
-    route_change_count = 0  # It includes each restart of the gateway.
+    route_change_count = 0  # Includes each restart of the gateway.
 
     def get_status(self, now_s: float) -> dict[str, Any]:
         router = self._router
@@ -84,7 +84,7 @@ class HandheldNetwork(RadioNetwork):
             self._access.side.upstream_cell_frequency = self._find_frequency(cell_channel)
 
     def expedite_search(self, now_s: float) -> None:
-        """Look for a relay without long pauses, for the next minute."""
+        """Shorten the pauses of the search for a relay, for the next minute."""
         self._router.solicitor.reset_backoff(_EXPEDITED_BACKOFF_S * self._context.time_scale)
         self.can_reach(UPLINK_ADDRESS, now_s)
         if isinstance(self._access, VisitingCellAccess):
@@ -102,7 +102,7 @@ class HandheldNetwork(RadioNetwork):
         return isinstance(self._access, VisitingCellAccess) and self._access.is_in_cell
 
     def is_connected(self, now_s: float) -> bool:
-        """Return whether this handheld has a relay with an uplink, and has heard it lately.
+        """Return whether this handheld has a relay with an uplink that is not overdue.
 
         Routing keeps a silent relay until it is lost, but the user must not rely on it.
         """

@@ -168,7 +168,7 @@ class RadioNetwork(ABC):
         router, frame = self._router, self._access.receive_bytes(data, margin_db, now_s)
         if frame is None:
             return
-        if frame.is_for_nearby:  # It teaches nothing. Its packets are signed, and are shown once.
+        if frame.is_for_nearby:  # It updates no routing state. Its packets are signed, and are shown once.
             self._forwarder.receive_hops(frame, data, now_s)
             return
         self._observe_frame(frame, len(data), now_s)
@@ -281,13 +281,13 @@ class RadioNetwork(ABC):
         return None
 
     def _observe_frame(self, frame: Frame, frame_bytes: int, now_s: float) -> None:  # noqa: B027
-        """See a verified `frame` before routing does."""
+        """A hook for a verified `frame`, called before routing."""
 
     def _follow_route(self, now_s: float) -> None:  # noqa: B027
         """React to a change of the route after a frame, or after a packet of the router."""
 
     def _receive_report(self, packet: Packet, now_s: float) -> None:  # noqa: B027
-        """Handle a ROUTING `packet` that ends here."""
+        """Handle a ROUTING `packet` that is addressed to this node."""
 
     def _handle_sent_frame(self, data: bytes, now_s: float) -> None:  # noqa: B027
-        """See a frame that has just been written to the modem."""
+        """A hook for a frame that has just been written to the modem."""

@@ -12,7 +12,7 @@ from ridgemesh.core.arena import Arena
 RecordT = TypeVar("RecordT", bound=tuple[Any, ...])
 
 _compile_format = cache(struct.Struct)  # Simulated nodes share each format in the CPU cache.
-_create_record: Any = tuple.__new__  # It skips the argument checks of a named tuple.
+_create_record: Any = tuple.__new__  # Skips the argument checks of a named tuple.
 
 
 def _find_aligned(buffer: bytearray, key: bytes, record_bytes: int, end: int) -> int:

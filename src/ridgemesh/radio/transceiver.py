@@ -28,7 +28,7 @@ from ridgemesh.radio.wire.frame import (
 from ridgemesh.radio.wire.routing_items import Beacon, encode_beacon, encode_solicitation
 
 _RESERVED_BYTES = 4  # A next hop, and padding.
-_STARVED_ACK_COUNT = 4  # The newest. After minutes, the others' senders have repeated their frames.
+_STARVED_ACK_COUNT = 4  # Only the newest. After minutes, the senders of older frames have retried.
 _CONFIRMATION_LIFETIME_S = 20.0  # By then another handheld has usually confirmed a later frame.
 _USABLE_MARGIN_DB = 3.0
 _UPDATE_INTERVAL_MAX_S = 600.0  # Starved packets cannot delay a revocation for ever.
@@ -78,13 +78,12 @@ class Transceiver:
         self._updates = updates
         self.sent_count = self.received_count = self.rejected_count = self.own_address_count = 0
         self.other_version_count = 0
-        self.relay_frame_s = -math.inf  # Of the last usable frame from a relay, even if it is unverified.
+        self.relay_frame_s = -math.inf  # The last usable frame from a relay, even if it is unverified.
         self._confirmation_id, self._confirmation_expiry_s = b"", -math.inf
         self._update_sent_s = -math.inf
         self._has_sent_beacon = False  # In the last frame.
-        self._own_frames_known_s = (
-            now_s + authenticator.lifetime_s
-        )  # Those of the previous boot have expired.
+        # The frames of the previous boot have expired by then.
+        self._own_frames_known_s = now_s + authenticator.lifetime_s
 
     @property
     def due_s(self) -> float:
@@ -167,7 +166,7 @@ class Transceiver:
         return router.create_beacon(now_s) if is_due else None
 
     def record_beacon(self, beacon: Beacon | None, now_s: float) -> None:
-        """Note that a frame for all neighbors in range has been sent, with `beacon` or without one."""
+        """Record that a frame for all neighbors in range has been sent, with `beacon` or without one."""
         if isinstance(self._router, RelayRouter):
             self._router.beacons.record_frame(beacon is not None, now_s)
         if beacon:

@@ -184,7 +184,7 @@ class Mailbox:
         if not (isinstance(roster, CertifiedRoster) and self.messenger.context.network.has_uplink):
             return
         with self.open_submission() as now_s, suppress(InputError):
-            resolve_address(name, roster)  # Its failure requests the lookup.
+            resolve_address(name, roster)  # A failure starts the lookup.
             return
         deadline_s = now_s + CALL_SIGN_LOOKUP_TIMEOUT_S * (roster.requested_call_sign == name)
         while self._driver.get_time_s() < deadline_s:

@@ -25,9 +25,9 @@ _MESSAGE_KINDS = (PacketKind.MESSAGE, PacketKind.FRAGMENT)
 _LONG_MESSAGE_BYTES_MIN = 128
 # Neither long texts nor one busy sender can fill the queue ahead of others' messages.
 _CLASS_BACKLOG_BYTES = 400
-# In contention, the radio takes no routine message from this backlog on. If coordinators keep it there for
-# the timeout, all of them share one class until none has been deferred for as long. A cell's limit is above
-# theirs. journal/two-way-progress.md has the measurements.
+# In contention, the radio refuses routine messages from `_FULL_BACKLOG_BYTES`. If coordinators sustain that
+# for `_FULL_TIMEOUT_S`, they share one class until none has been deferred for as long. A cell has a higher
+# limit. journal/two-way-progress.md has the measurements.
 _FULL_BACKLOG_BYTES = 1000
 _FULL_TIMEOUT_S = 60.0
 _SHARED_CLASS_BACKLOG_BYTES = 250  # With the frames' overhead, and with the messages that await a retry.
@@ -50,7 +50,7 @@ class RadioBacklog:
         self._refusals = arena.allocate_buffer("refusals", self.STATE_BYTES)
         self._refusal_count = 0
         self._lookup_allowed_s = -math.inf
-        # The first and the latest of the consecutive messages of coordinators that have met a full queue.
+        # The first and last time that consecutive messages of coordinators found the queue full.
         self._full_start_s = self._full_end_s = -math.inf
 
     def must_defer(self, packet: Packet, is_from_coordinator: bool) -> bool:
@@ -59,7 +59,7 @@ class RadioBacklog:
             return False
         radio = self._attachments.radio
         message_limit_bytes, proof_limit_bytes = self._compute_limits_bytes()
-        # The limits in bytes assume a drain rate that a congested channel does not give.
+        # The byte limits assume a drain rate that a congested channel does not reach.
         is_starved = radio.is_starved and not (radio.is_in_cell and packet.kind == PacketKind.PROOF)
         if is_starved and self._parameters.allows_overtaking and self._has_long_member_backlog():
             return True
@@ -92,7 +92,7 @@ class RadioBacklog:
         return limits.coordinator_message_bytes, limits.proof_bytes
 
     def must_yield(self, packet: Packet, now_s: float) -> bool:
-        """Record a coordinator's `packet`, and return whether it must leave room for upward messages."""
+        """Record a coordinator's `packet`, and return whether it must leave capacity for upward messages."""
         radio = self._attachments.radio
         if packet.is_emergency or packet.kind is not PacketKind.MESSAGE or radio.is_in_cell:
             return False

@@ -33,7 +33,8 @@ from ridgemesh.radio.wire.addresses import parse_addresses
 _PATH_REQUESTER_COUNT_MAX = 4
 # At least 900 s. By then a handheld has sent on an accepted link, which renews it, or has discarded it.
 _ACCEPTED_LINK_TICKS = 4
-_SINGLE_CLOSE_LINK_COUNT_MAX = 22  # Above this, each accepted link brings two requests, so the table empties.
+# Above this, each accepted link causes two close requests, so the table drains.
+_SINGLE_CLOSE_LINK_COUNT_MAX = 22
 _RECENT_REPLY_TICKS = REPLY_LIFETIME_TICKS - 1  # The sender of an older packet has retried by itself.
 
 

@@ -28,7 +28,7 @@ class _Item(NamedTuple):
 
 
 def _get_priority(pending: PendingDelivery) -> tuple[bool, bool, bool, bool]:
-    """A copy that awaits a result is rarely needed, whereas a deferred one has no attempt in flight."""
+    """A copy that awaits a result has low priority, whereas a deferred one has no attempt in flight."""
     packet = pending.packet
     return not packet.is_bulk, packet.source != UPLINK_ADDRESS, packet.is_emergency, not pending.attempt_count
 
@@ -45,7 +45,7 @@ def _parse_copy(item: _Item) -> PendingDelivery:
 
 
 class HoldQueue:
-    """First in, first out. The radio brings 125 bytes a second, so one largest packet is enough capacity.
+    """A FIFO queue. The radio delivers 125 bytes a second, so one maximum-size packet is enough capacity.
 
     Copies use the space that held packets leave free. Bulk packets are evicted first, then outsiders'
     packets, and emergencies last.
@@ -62,7 +62,7 @@ class HoldQueue:
         return self._deadline_s
 
     def append_packet(self, packet: Packet, sequence: int, now_s: float) -> list[PendingDelivery] | None:
-        """Hold `packet` until `sequence` is replicated. Return the evicted copies, or None without room."""
+        """Hold `packet` until `sequence` is replicated. Return the evicted copies, or None if full."""
         item = _Item(now_s + REPLICATION_TIMEOUT_S, sequence, encode_radio_packet(packet))
         held_items = [*self._list_held_items(), item]
         if sum(_HEADER.size + len(held.data) for held in held_items) > len(self._buffer):

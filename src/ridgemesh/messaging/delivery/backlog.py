@@ -1,9 +1,9 @@
-"""Lets a handheld's new messages pass its backlog.
+"""Prioritizes a handheld's new messages over its backlog.
 
 An overloaded channel that serves its senders in order makes every message late. So a flow that has only
-overdue messages, or positions that a newer one has overtaken, waits before each window of attempts. The wait
-is proportional to the age of its next message. It is bounded and shrinks before the expiry, so none starves.
-A new text still follows the older texts of its flow, and ends their wait.
+overdue messages or superseded positions waits before each window of attempts. The wait is proportional to the
+age of its next message. It is bounded and shrinks before the expiry, which prevents starvation. A new text
+still follows the older texts of its flow, and ends their wait.
 journal/late-backlog.md has the measurements.
 """
 
@@ -16,9 +16,9 @@ from ridgemesh.messaging.context import MessagingContext
 from ridgemesh.messaging.delivery.flows import FLOW_WINDOW, Flow, OutboxEntry, WindowKind, is_group_copy
 
 OVERDUE_AGE_S = 120.0
-WAIT_MAX_S = 3600.0  # Of the mean wait. A wait lasts up to twice its mean.
+WAIT_MAX_S = 3600.0  # Limits the mean. A wait lasts up to twice its mean.
 
-_SINGLE_OVERDUE_AGE_S = 300.0  # For a flow's only message, which is more often unlucky than a backlog.
+_SINGLE_OVERDUE_AGE_S = 300.0  # For a flow's only message, whose delay is usually loss and not a backlog.
 _WAIT_PER_AGE = 2.0
 _OVERTAKEN_WAIT_PER_AGE = 6.0
 _OVERLOAD_MEMORY_S = 300.0  # The waits decay with this time constant, so the backlog uses a free channel.
@@ -61,7 +61,7 @@ class BacklogPacer:
         elapsed_s = min(now_s - flow.backlog_check_s, 0) + _CHECK_INTERVAL_S
         flow.backlog_check_s = -math.inf
         if _has_timely_entry(flow, now_s):
-            if self._context.network.paces_senders:  # Frames are scarce, so the backlog shares this one.
+            if self._context.network.paces_senders:  # Send the backlog in the same scheduled frame.
                 flow.backlog_released_s = now_s
             return True
         mean_wait_s = self._compute_mean_wait_s(flow.waiting[0], now_s)

@@ -73,8 +73,8 @@ _HAS_RECIPIENTS = 0x8000  # In the proof window. A count and that many short add
 # From this many recipients of the same records on, a broadcast takes less airtime between relays.
 _LISTED_COUNT_MIN = 4
 _LISTED_WINDOW_S = 80
-_LISTED_BURST_COUNT = 6  # In `_COPYING_TIME_S`. The outbox paces unicast, but no broadcast.
-_COPYING_TIME_S = 90.0  # A new broadcast cancels the copies that a relay still owes of one this recent.
+_LISTED_BURST_COUNT = 6  # Per `_COPYING_TIME_S`. The outbox paces unicasts, but not broadcasts.
+_COPYING_TIME_S = 90.0  # A new broadcast cancels a relay's pending copies of one within this time.
 _PROOF_WINDOW_BASE_S = 120.0  # A small group may be in one cell.
 _PROOF_INTERVAL_S = 3.0
 _PROOF_RANGE = (0.07, 1.0)  # The start of the window is left to the broadcast's first copies.
@@ -175,7 +175,7 @@ class Broadcaster:
     def create_listed_broadcast(
         self, members: Sequence[Member], record: MessageRecord, now_s: float
     ) -> Broadcast | None:
-        """Return a broadcast of versioned records to those `members` that share a roster team, if it pays."""
+        """Return a broadcast of `record` to those `members` that share a roster team, if it saves airtime."""
         context = self._context
         group_key = context.group_keys.get_confidential_group_key() if context.group_keys else None
         ((team, _),) = Counter(member.team for member in members).most_common(1)

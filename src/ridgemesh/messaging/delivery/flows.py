@@ -103,7 +103,7 @@ class OutboxEntry:
     sent_packets: list[Packet] = field(default_factory=list)  # Given to the network in this attempt.
     is_queued: bool = False  # One of those awaits its first hop.
     deadline_s: float = math.inf  # In flight: the next poll of the queue, or the timeout.
-    started_at_s: float = -math.inf  # Of the latest attempt.
+    started_at_s: float = -math.inf  # The start of the latest attempt.
     first_sent_at_s: float | None = None
     sent_at_s: float = -math.inf  # When the latest attempt left the queue.
     timeout_count: int = 0
@@ -229,7 +229,7 @@ class Flow:
         self.window_size = FLOW_WINDOW * (PACED_WINDOW_FACTOR if is_paced else 1)
 
     def record_proof(self, proof_time_s: float, is_paced: bool, now_s: float) -> None:
-        """With `is_paced`, the network makes the senders take turns, so the flow need not pause."""
+        """With `is_paced`, the network schedules the senders, so the flow need not pause."""
         self.resize_window(is_paced)
         self.proof_count += 1
         self.proof_time_min_s = min(self.proof_time_min_s, proof_time_s)

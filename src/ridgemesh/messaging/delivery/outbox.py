@@ -197,7 +197,7 @@ class Outbox:
         return {entry.message.message_id: flow.recipient for flow in flows for entry in flow.waiting}
 
     def defer_unheard_copies(self, recipients: Set[bytes], end_s: float, now_s: float) -> None:
-        """Start no group's copy for one of `recipients` before `end_s`, unless that member is heard."""
+        """Defer the group copies for absent `recipients` until `end_s`, or until the member is heard."""
         for flow in self._flows.values():
             if flow.window is WindowKind.GROUP and flow.recipient in recipients and flow.is_absent(now_s):
                 flow.defer_attempts(PendingReason.QUEUED, end_s)

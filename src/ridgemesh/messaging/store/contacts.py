@@ -44,7 +44,7 @@ def list_last_receptions(store: MessageStore, address: bytes | None = None) -> l
 
 @contextmanager
 def keep_last_reception(store: MessageStore, address: bytes) -> Iterator[None]:
-    """Undo what the inbox's trigger records meanwhile about the last reception from `address`."""
+    """On exit, restore the last reception from `address`, which the inbox's trigger overwrites."""
     columns = "heard_at_s, heard_offset_s, received_steady_s, received_by_s"
     rows = store.execute_statement(f"SELECT {columns} FROM contacts WHERE address = ?", address)
     yield

@@ -11,7 +11,7 @@ from ridgemesh.messaging.delivery.location_codec import encode_location, parse_l
 from ridgemesh.messaging.model import FIX_AGE_S_MAX, Location
 from ridgemesh.node.certificates.packets import FIX_AGE_BYTES
 
-_KEY_RECIPIENT = b"distress"  # It separates the key from that of messages to `command`.
+_KEY_RECIPIENT = b"distress"  # Domain separation from the key for messages to `command`.
 
 
 def encrypt_own_fix(context: MessagingContext, keys: CommandKeys) -> bytes:

@@ -1,4 +1,4 @@
-"""A gateway that admits a handheld by its certificate, and answers lookups within fixed airtime."""
+"""Adds admission by certificate, and lookups within an airtime budget, to the gateway."""
 
 import math
 from contextlib import suppress
@@ -37,23 +37,25 @@ from ridgemesh.radio.fragments import fragment_packet
 from ridgemesh.radio.wire.addresses import parse_addresses
 from ridgemesh.radio.wire.frame import PACKET_OVERHEAD_BYTES_MAX
 
-# Of the gateway's time, for the first transmission of each packet. A duty cycle reduces them in proportion.
+# Airtime budgets for the first transmission of each packet. They scale with the duty cycle.
 CERTIFICATE_AIRTIME_SHARE = 0.1
 VERDICT_AIRTIME_SHARE = 0.02
-BURST_S = 100.0  # The time whose shares can be spent at once.
-VERDICT_INTERVAL_S = 60.0  # In each, a handheld gets one verdict for its packets, and one for a presentation.
-EXPIRED_PACKET_INTERVAL_S = 2.0  # On average, between the packets of all expired guests.
+BURST_S = 100.0  # The token buckets hold the budget of this period.
+# Per interval, a handheld gets one verdict for its packets and one for a presentation.
+VERDICT_INTERVAL_S = 60.0
+EXPIRED_PACKET_INTERVAL_S = 2.0  # The mean interval between packets, for all expired guests combined.
 
-_ANSWER_GAP_S = 12.0  # For one certificate and one cell. It is below a handheld's first retry.
-_MASK_ADDRESS_COUNT = 256  # The handhelds of one block have different bits.
+_ANSWER_GAP_S = 12.0  # Per certificate and cell. It is shorter than a handheld's first retry delay.
+_MASK_ADDRESS_COUNT = 256  # Gives each handheld of an address block a distinct bit.
 
 
 class CertifiedGatewayNode(CertifiedRouterNode, GatewayNode):
     def __init__(self, context: NodeContext, now_s: float) -> None:
         super().__init__(context, now_s)
-        self._certificate_refill_s = self._verdict_refill_s = -math.inf  # When each share is unused again.
+        # When each token bucket is full again.
+        self._certificate_refill_s = self._verdict_refill_s = -math.inf
         self._expired_refill_s = -math.inf
-        self._answer_mask, self._answer_expiry_s = 0, -math.inf  # Has a bit for each certificate and cell.
+        self._answer_mask, self._answer_expiry_s = 0, -math.inf  # One bit per certificate and cell.
         self._verdict_mask = 0
         self._mask_expiry_s = -math.inf
 
@@ -123,7 +125,7 @@ class CertifiedGatewayNode(CertifiedRouterNode, GatewayNode):
         self._receive_distress(self._short_address, distress, now_s)
 
     def _receive_distress(self, router: int, distress: Distress, now_s: float) -> None:
-        """Alert the coordinators, or after the guest's renewal let `router` grant it the key."""
+        """Alert the coordinators, or if the guest was renewed, send its certificate to `router`."""
         roster = self.updater.roster
         certificate = roster.certificates.get_certificate(distress.guest)
         if certificate is None or not verify_signature(
@@ -140,9 +142,9 @@ class CertifiedGatewayNode(CertifiedRouterNode, GatewayNode):
             self._answer_lookup(router, distress.guest, distress.fingerprint, now_s)
 
     def _hint_teammates(self, member: Member, now_s: float) -> None:
-        """A handheld sends its team's messages and its SOS only to the teammates that it knows.
+        """Notify `member` and its teammates of each other, since a handheld sends only to known teammates.
 
-        It knows the founders, and those with lower addresses were usually certified before it.
+        A handheld already knows the founders, and usually the members with lower short addresses.
         """
         roster = self.updater.roster
         team = (
@@ -190,7 +192,7 @@ class CertifiedGatewayNode(CertifiedRouterNode, GatewayNode):
         match payload:
             case Presentation(data) if parse_certificate(data).member.short_address != handheld:
                 if roster.get_member(handheld) and self.updater.store_certificate(data, now_s):
-                    self.updates.push_certificate(data)  # It has forwarded a bundle of that member.
+                    self.updates.push_certificate(data)  # `handheld` forwards a bundle of that member.
             case Presentation(data):
                 self._receive_certificate(handheld, data, now_s)
             case Lookup(items) if roster.get_member(handheld):
@@ -209,7 +211,7 @@ class CertifiedGatewayNode(CertifiedRouterNode, GatewayNode):
         roster = self.updater.roster
         member, data = roster.get_member(address), roster.certificates.read_data(address)
         is_new = compute_fingerprint(data) not in (0, fingerprint)
-        # The other handhelds of a cell overhear an answer, so their lookups have probably crossed it.
+        # The other handhelds of a cell overhear an answer, so their concurrent lookups need none.
         if now_s >= self._answer_expiry_s:
             self._answer_mask, self._answer_expiry_s = 0, now_s + _ANSWER_GAP_S
         bit = 1 << hash((address, self.radio.find_last_relay(handheld))) % _MASK_ADDRESS_COUNT

@@ -30,9 +30,9 @@ _PROBE_DELAY_S = 8.0  # A handheld with the current key joins within this time.
 class CertificateDistributor(RadioDistributor):
     """A disconnected handheld requests the key first. Every other node requests the statement first."""
 
-    # A router sets it. The arguments are the guest's short address, signature and fix, and `now_s`.
+    # Set by a router. The arguments are the guest's short address, signature and fix, and `now_s`.
     report_distress: Callable[[int, bytes, bytes, float], None] | None = None
-    encrypt_own_fix: Callable[[], bytes] | None = None  # A handheld sets it.
+    encrypt_own_fix: Callable[[], bytes] | None = None  # Set by a handheld.
     _offer_offset: int | None = None  # The offset in this node's certificate that the server has requested.
     _has_failed_grant = False  # The short address may have been reissued, so fetch the statement first.
     _unknown_member = 0  # The member whose certificate is needed for a grant, broadcast or bundle.

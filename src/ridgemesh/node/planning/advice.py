@@ -1,4 +1,4 @@
-"""Where another relay or uplink would relieve the busiest cells. It is known before they are overloaded."""
+"""Recommends where another relay or uplink would relieve the busiest cells, before they are overloaded."""
 
 from collections import defaultdict
 from collections.abc import Mapping
@@ -8,8 +8,8 @@ _BUSY_UTILIZATION = 0.7  # Above this, the share of late messages starts to rise
 
 
 class CellUse(NamedTuple):
-    parent: int  # Or 0.
-    size: int  # In average handhelds.
+    parent: int  # 0 for a root.
+    size: int  # The load, in units of an average handheld.
     utilization: float
 
 

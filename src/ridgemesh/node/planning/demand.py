@@ -1,14 +1,14 @@
-"""Whether a district's load needs cells. Contention has a third of their latency, and is silent when idle."""
+"""Decides whether the load needs cells. Contention has a third of their latency, and no idle traffic."""
 
 import math
 
 from ridgemesh.node.planning.table import SurveyTable
 
-# Of one tree, and the mean of all. Below these, contention keeps up.
+# The thresholds for one tree, and for the mean of all trees. Below them, contention has enough capacity.
 START_LOAD_PER_HOUR, START_MEAN_LOAD_PER_HOUR = 700, 200
-# Of all trees together, if they share one channel. Overloaded, such a district delivers little more.
+# The threshold for all trees combined if they share one channel, whose capacity is only slightly higher.
 DENSE_START_LOAD_PER_HOUR = 400
-IDLE_TIMEOUT_S = 900.0  # Below `_IDLE_LOAD_SHARE` of those loads. The plan is then withdrawn.
+IDLE_TIMEOUT_S = 900.0  # The plan is withdrawn after this long below `_IDLE_LOAD_SHARE` of the thresholds.
 
 _IDLE_LOAD_SHARE = 0.7
 # The messages in `SurveyTable.get_surge_count` that start cells at once. A tree near its limit drains the

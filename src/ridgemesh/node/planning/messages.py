@@ -13,7 +13,7 @@ from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.core.ports import RadioParameters
 from ridgemesh.radio.access.cells.plan import RelayPlan, encode_relay_plan, parse_relay_plan
 
-# In place of a share, an order can be one byte: the seconds until a root must open its cell, or 0.
+# Instead of a share, an order can be one byte: the seconds until a root must open its cell, or 0.
 REPORT_REQUEST = b"\0"
 NO_CELL = 0xFF
 
@@ -30,15 +30,15 @@ _TIMEBASE_ID_BYTES = 4
 
 
 class LinkReport(NamedTuple):
-    version: int  # Of the share that the relay holds, or 0.
-    parent: int  # Or 0.
-    is_displaced: bool  # Whether it has joined another cell than its share names.
+    version: int  # The version of the relay's share, or 0.
+    parent: int  # 0 for a root.
+    is_displaced: bool  # Whether the relay has a different parent than its share specifies.
     frequency_count: int  # 1 if the relay cannot use cells.
-    frequency: int  # In that share, or `NO_CELL`.
-    timing_digest: int  # Of `encode_timing`. Slots require the same timing at both ends.
+    frequency: int  # The frequency in that share, or `NO_CELL`.
+    timing_digest: int  # A digest of `encode_timing`. Slots require the same timing at both ends.
     utilization: float | None  # As measured, or None while the relay is not in its cell.
     levels_db: dict[int, float]  # By the sending relay.
-    is_deaf: bool = False  # Whether its receiver has failed. The levels are then from before that.
+    is_deaf: bool = False  # Whether the relay's receiver has failed. `levels_db` then predates the failure.
     needs_first_frequency: bool = False  # For a handheld that cannot retune.
 
 
@@ -49,7 +49,7 @@ class CellCount(NamedTuple):
 
 
 class TreeReport(NamedTuple):
-    """A gateway knows this from its routes and its traffic, so it costs no airtime."""
+    """A gateway derives this from its routes and its traffic, so it costs no airtime."""
 
     timebase_id: bytes
     mesh_time_s: int

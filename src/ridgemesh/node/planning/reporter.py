@@ -1,4 +1,4 @@
-"""A relay's or gateway's part in planning: it reports what it has measured, and installs its share."""
+"""A relay's or gateway's side of planning: it reports its measurements, and installs its share."""
 
 import math
 from collections import Counter
@@ -28,16 +28,16 @@ TREE_REPORT_INTERVAL_S = 30.0
 
 _LINK_COUNT_MAX = 24
 _CELL_COUNT_MAX = 48  # With the links, they fit one backbone packet.
-_SAMPLE_COUNT_MAX = 40  # A level is the mean of so many observations, because slow fading lasts minutes.
-_SAMPLE_BIAS_DB = 2.0  # Of a single observation: a weak link is heard only while fading favors it.
-_PLAIN_LEVEL_DB = 10  # Without signal reports.
+_SAMPLE_COUNT_MAX = 40  # A level is the mean of this many observations, because slow fading lasts minutes.
+_SAMPLE_BIAS_DB = 2.0  # The bias of a single observation: a weak link is decoded only at a fading peak.
+_PLAIN_LEVEL_DB = 10  # Assumed for a modem without signal reports.
 _REPORT_DELAY_S = 60.0, 180.0  # In contention. After a boot, most neighbors have been heard by then.
 _REPORT_INTERVAL_MIN_S, _REPORT_INTERVAL_MAX_S, _REPORT_INTERVAL_GROWTH = 200.0, 3600.0, 3
-_CELL_REPORT_INTERVAL_MAX_S = 600.0  # They state the utilization.
+_CELL_REPORT_INTERVAL_MAX_S = 600.0  # Reports in a cell have the current utilization.
 _NEWS_DELAY_S = 45.0  # In a cell, after a new neighbor or a change of a high utilization.
 _BUSY_UTILIZATION, _UTILIZATION_STEP = 0.68, 0.07
 _LOAD_MEMORY_S = 120.0
-_EARLY_REPORT_MESSAGE_COUNT = 2  # While its cell can start, a root reports after so many messages.
+_EARLY_REPORT_MESSAGE_COUNT = 2  # While its cell can start, a root reports after this many messages.
 
 
 class _Level(NamedTuple):
@@ -52,7 +52,7 @@ class _CellTraffic(NamedTuple):
 
 
 class PlanReporter:
-    """Reports are not acknowledged. They follow the boot and each new path, and then become rare.
+    """Reports are not acknowledged. They follow the boot and each path change, and then back off.
 
     In cells, a relay no longer hears the neighbors on other frequencies, so their levels never expire here.
     """
@@ -78,7 +78,8 @@ class PlanReporter:
         path_hash = hash((*radio.get_status(now_s)["path"], *states))
         if path_hash != self._path_hash:
             self._path_hash, self._interval_s = path_hash, 0
-            if is_in_cell or not radio.parent:  # It may need another share, and a root's reports are free.
+            # The relay may need a new share. A root's reports use no airtime.
+            if is_in_cell or not radio.parent:
                 self._due_s = now_s
             else:
                 self._due_s = min(self._due_s, now_s + self._context.random.uniform(*_REPORT_DELAY_S))

@@ -30,31 +30,31 @@ from ridgemesh.radio.planning.annealing import Steps
 from ridgemesh.radio.planning.costs import create_planner_settings
 from ridgemesh.radio.planning.planner import CellPlan, compute_plan
 
-# For the relays to tell their handhelds, and for a revision also to deliver the shares.
+# The lead time for relays to notify their handhelds, and for a revision also to deliver the shares.
 START_NOTICE_S, REVISION_NOTICE_S = 20, 75
-INTERFERENCE_MAX = 0.4  # Of `CellPlan`. Above it, cells carry less than contention.
+INTERFERENCE_MAX = 0.4  # Above this `CellPlan.interference`, cells carry less than contention.
 
 _TICK_S, _STEP_INTERVAL_S = 5.0, 0.001
 _HEARTBEAT = b""  # Any other message between coordinators is an expected load per hour, in two bytes.
 _HEARTBEAT_INTERVAL_S = TREE_REPORT_INTERVAL_S
 _HEARTBEAT_TIMEOUT_S = 3.5 * _HEARTBEAT_INTERVAL_S
 _RETRY_INTERVAL_MIN_S, _RETRY_INTERVAL_MAX_S, _RETRY_GROWTH = 20.0, 300.0, 1.25
-_REQUEST_DELAY_S = 240.0  # A relay that has just started reports by itself.
-_SILENT_INTERVAL_S = 45.0  # That of the fifth request.
+_REQUEST_DELAY_S = 240.0  # A relay that has just started reports without a request.
+_SILENT_INTERVAL_S = 45.0  # The retry interval at the fifth request.
 _TAKEOVER_TIMEOUT_S = 150.0
 _PARENT_TIMEOUT_S = 45.0
 _UNREPORTED_SHARE_MAX = 0.02  # The last few of hundreds of relays can take ten minutes to find a route.
 _SURVEY_TIMEOUT_S, _OVERDUE_UNREPORTED_SHARE_MAX = 90.0, 0.25
-_SETTLING_S = 45.0  # After a plan takes effect, the routes follow it.
-_DELIVERY_TIMEOUT_S, _UNCONFIRMED_SHARE_MAX = 40.0, 0.1  # Of a first plan that is needed at once.
-_REVIEW_INTERVAL_MIN_S, _REVIEW_INTERVAL_MAX_S = 150.0, 600.0  # It doubles, as the survey becomes complete.
+_SETTLING_S = 45.0  # The time for the routes to converge after a plan takes effect.
+_DELIVERY_TIMEOUT_S, _UNCONFIRMED_SHARE_MAX = 40.0, 0.1  # For a first plan that is needed immediately.
+_REVIEW_INTERVAL_MIN_S, _REVIEW_INTERVAL_MAX_S = 150.0, 600.0  # The interval doubles after each review.
 _CELL_REVIEW_INTERVAL_S = 60.0
-_DESIGN_RATE_PER_HOUR = 20  # Of a handheld. A plan for this peak also serves any lower load.
+_DESIGN_RATE_PER_HOUR = 20  # Per handheld. A plan for this peak also serves any lower load.
 _UTILIZATION_CHANGE_MAX, _PATH_COST_CHANGE_MAX = 0.15, 0.3  # Both are part of a cell's first price.
 
 
 class PlanSupervisor:
-    """It is idle until a gateway reports. `send_message` takes a short address, bytes and the time."""
+    """Idle until a gateway reports. `send_message` takes a short address, bytes and the time."""
 
     def __init__(
         self,
@@ -75,17 +75,17 @@ class PlanSupervisor:
         self._demand = DemandMonitor(0)
         self._tick: Steps[None] | None = None  # While a plan is being computed.
         self._standby_end_s = self._heartbeat_due_s = self._settled_s = self._review_due_s = -math.inf
-        self._planned_s = self._start_s = -math.inf  # Of the first shares, and of the last order to start.
+        self._planned_s = self._start_s = -math.inf  # The times of the first shares and the last start order.
         self._review_interval_s = _REVIEW_INTERVAL_MIN_S
         self._retries: dict[int, tuple[float, float]] = {}  # The next attempt and the interval, by relay.
-        self._corrections: dict[int, float] = {}  # Of the last plan.
-        self._silent_relays: set[int] = set()  # They have ignored requests while the load was low.
+        self._corrections: dict[int, float] = {}  # The corrections of the last plan.
+        self._silent_relays: set[int] = set()  # The relays that ignored requests at low load.
 
     def receive_message(self, sender: int, message: bytes, now_s: float) -> None:
         """May raise `MalformedPacketError`."""
         if self._roster.get_role(sender) is Role.GATEWAY:
             self._table.receive_message(sender, message, now_s)
-            if self.timer_s == math.inf:  # Hear all gateways, and any planner, first.
+            if self.timer_s == math.inf:  # First wait for all gateways, and for any existing planner.
                 self._standby_end_s = now_s + 1.5 * _HEARTBEAT_INTERVAL_S
                 self.timer_s, self._demand = now_s, DemandMonitor(now_s)
             elif self.state == "contention":
@@ -154,7 +154,7 @@ class PlanSupervisor:
     def _update_shares(
         self, gateways: dict[int, int], clock: tuple[bytes, float], has_cells: bool, now_s: float
     ) -> Steps[None]:
-        """In contention, the shares are on standby, and replace the previous ones at once."""
+        """In contention, the shares are on standby, and replace the previous ones immediately."""
         (timebase_id, mesh_time_s), notice_s = clock, REVISION_NOTICE_S * has_cells
         effective_s = round(mesh_time_s) + notice_s
         template = RelayPlan(effective_s % 0xFFFF + 1, effective_s, frequency=0, period_s=0)
@@ -210,7 +210,10 @@ class PlanSupervisor:
         return any(age_s < _PARENT_TIMEOUT_S for age_s in self._table.find_silent_parents(now_s).values())
 
     def _is_survey_incomplete(self, gateways: dict[int, int], has_cells: bool, now_s: float) -> bool:
-        """Overload can silence a relay for good. One that is silent without it may be unable to retune."""
+        """Overload can suppress a relay's reports indefinitely.
+
+        Silence at low load may mean that it cannot retune.
+        """
         unreported = gateways.keys() - self._table.links.keys()
         if has_cells:  # A successor's first plan must not omit the relays that only its predecessor knew.
             return bool(unreported) and not self.shares and now_s < self._standby_end_s + _TAKEOVER_TIMEOUT_S
@@ -256,7 +259,7 @@ class PlanSupervisor:
                     self._send_message(coordinator, _HEARTBEAT, now_s)
 
     def _send_orders(self, gateways: dict[int, int], has_cells: bool, now_s: float) -> None:
-        """Repeat each relay's share, or the request for its report, until a report shows its effect."""
+        """Resend each relay's share, or the request for its report, until a report confirms it."""
         is_needed, silent_parents = self._demand.is_needed, self._table.find_silent_parents(now_s)
         for relay, gateway in gateways.items():
             report, share = self._table.links.get(relay), self.shares.get(relay)
@@ -319,10 +322,10 @@ class PlanSupervisor:
 def _select_revisions(
     shares: dict[int, RelayPlan], revisions: dict[int, RelayPlan], displaced: set[int], has_cells: bool
 ) -> dict[int, RelayPlan]:
-    """Return the `revisions` for the relays that `shares` no longer suit. The loss of a child is no change.
+    """Return the `revisions` for the relays whose `shares` are outdated. A lost child is no change.
 
-    A `displaced` relay returns to its planned parent only for a new share. Running links keep their own
-    appointments, but a tree that has yet to start takes all of them from one plan.
+    A `displaced` relay returns to its planned parent only for a new share. Active links keep their
+    appointments, but a tree that has not started takes all of them from one plan.
     """
 
     def is_suitable(share: RelayPlan, revision: RelayPlan) -> bool:

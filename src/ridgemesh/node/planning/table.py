@@ -29,10 +29,10 @@ from ridgemesh.radio.planning.survey import (
 
 _ABSENCE_TIMEOUT_S = 3.5 * TREE_REPORT_INTERVAL_S
 _OVERDUE_S = 1.6 * TREE_REPORT_INTERVAL_S
-_COUNT_RETENTION = 0.95  # At each report. After a restart, a gateway needs minutes to learn its handhelds.
+_COUNT_RETENTION = 0.95  # The decay per report. A restarted gateway needs minutes to learn its handhelds.
 _RECOVERY_S = 600.0  # After a relay's return, its links may still be out of use for this long.
 _SUSPICION_S = 1800.0
-_ASSUMED_LINK_MIN_DB, _ASSUMED_LINK_LOSS_DB = 6.0, 2.0  # Of a link that only one end could hear.
+_ASSUMED_LINK_MIN_DB, _ASSUMED_LINK_LOSS_DB = 6.0, 2.0  # For a link that only one end has measured.
 _SURGE_MEMORY_S = 15.0
 _TRAFFIC_MEMORY_S = 450.0
 _UTILIZATION_LAG_S = 450.0  # After a branch has left, a relay's reports still show its load.
@@ -45,21 +45,21 @@ class _Sighting(NamedTuple):
 
 
 class _Departure(NamedTuple):
-    version: int  # Of the share whose parent the relay has left.
+    version: int  # The version of the share whose parent the relay has left.
     seen_s: float
     first_s: float  # When this departure became known.
     previous_s: float  # When it had left the same parent under an earlier share.
 
 
 class SurveyTable:
-    """It is in memory only. A coordinator that starts requests the reports again."""
+    """Volatile state. A coordinator that starts requests the reports again."""
 
     def __init__(self, roster: Roster) -> None:
         self._roster = roster
         self.links: dict[int, LinkReport] = {}  # The levels include those of earlier reports.
         self._trees: dict[int, tuple[TreeReport, float]] = {}  # By gateway, with the time of arrival.
         self._sightings: dict[int, _Sighting] = {}  # By relay.
-        self._returned_s: dict[int, float] = {}  # From a restart, an absence or an outage of the uplink.
+        self._returned_s: dict[int, float] = {}  # The last recovery from a restart, absence or uplink outage.
         self._relieved_s: dict[int, float] = {}  # When a relay last lost a branch, or its own parent.
         self._survey_spans_s: dict[int, tuple[float, float]] = {}  # From a relay's first report to its cell.
         self._reported_s: dict[int, float] = {}
@@ -160,11 +160,11 @@ class SurveyTable:
         return [tree.load_per_hour for tree, _ in self._list_trees(now_s)]
 
     def get_surge_count(self, now_s: float) -> float:
-        """Return the messages that contention has delivered lately, weighted by their age."""
+        """Return the count of messages recently delivered in contention, weighted by age."""
         return self._surge_count * math.exp((self._updated_s - now_s) / _SURGE_MEMORY_S)
 
     def get_timing(self, now_s: float) -> bytes:
-        """Return the modem timing of most gateways. One must have reported lately."""
+        """Return the modem timing of most gateways. Requires a recent report from at least one."""
         return Counter(tree.timing for tree, _ in self._list_trees(now_s)).most_common(1)[0][0]
 
     def list_gateways(self, now_s: float) -> dict[int, int]:
@@ -176,7 +176,7 @@ class SurveyTable:
         }
 
     def find_displaced_relays(self, shares: Mapping[int, RelayPlan], now_s: float) -> set[int]:
-        """Return the relays that have left the parent in their share. The `shares` must be in force."""
+        """Return the relays that have left the parent in their share. `shares` must be in effect."""
         displaced = set()
         for relay in self.list_gateways(now_s).keys() & shares.keys():
             share, report = shares[relay], self.links[relay]
@@ -205,7 +205,7 @@ class SurveyTable:
         }
 
     def _is_link_suspect(self, child: int, parent: int, now_s: float) -> bool:
-        """Return whether `child` has left `parent` twice lately, and no outage of either explains it.
+        """Return whether `child` has recently left `parent` twice, and no outage of either explains it.
 
         Fading or a busy parent can cause one departure, and the next best link is often much worse.
         """
@@ -261,9 +261,10 @@ class SurveyTable:
         )
 
     def estimate_cell_sizes(self, relays: Collection[int]) -> dict[int, int]:
-        """Return the number of average handhelds that would load each cell as its own do.
+        """Return each cell's load in units of an average handheld.
 
-        A few send much more than the others, so the counts matter only until there are as many messages.
+        A few handhelds send much more than the others, so message counts outweigh handheld counts as they
+        grow.
         """
         counts = {relay: self._sightings[relay].handheld_count for relay in relays}
         weights = {relay: count + self._message_counts.get(relay, 0) for relay, count in counts.items()}

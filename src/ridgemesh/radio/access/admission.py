@@ -1,9 +1,9 @@
 """Admission control: a relay whose channel is saturated limits the frame rate of each handheld in range.
 
-The congestion level widens each packet's backoff to at most 37 s, which keeps about 30 backlogged senders
-apart. A crowd needs ten times that, and it needs a signal that still works when few frames are decoded.
-So a relay measures how long its own frames wait for the channel, and integrates that into an *admission
-level*. Each handheld then leaves a mean of 2**level seconds after each of its routine frames.
+The congestion level widens each packet's backoff to at most 37 s, which separates about 30 backlogged
+senders. Ten times as many need a longer backoff, and a signal that works when few frames are decoded. So a
+relay measures the access delay of its own frames, and integrates that into an *admission level*. Each
+handheld then waits a mean of 2**level seconds after each of its routine frames.
 journal/overload.md has the measurements.
 """
 
@@ -19,20 +19,20 @@ from ridgemesh.radio.wire.frame import Frame
 
 _LEVEL_MIN = 3.0  # A lower level is not advertised, so an unsaturated relay spends no byte on it.
 _LEVEL_MAX = 10.5
-_INTERVAL_PER_HANDHELD_S = 8.0  # No more is ever needed, so a foreign carrier cannot silence a small cell.
+_INTERVAL_PER_HANDHELD_S = 8.0  # Caps the interval, so a foreign carrier cannot silence a small cell.
 _RELAY_DECAY_PER_S = 0.004
 _IDLE_AFTER_S = 8.0  # At the target load, a frame is decoded about every 3 s.
 _IDLE_DECAY_PER_S = 0.05
-# The mean wait at which hidden senders offer about 60% of the channel's time, where its goodput is highest.
+# The mean access delay at which hidden senders offer about 60% load, where goodput is highest.
 _DELAY_TARGET_S = 0.25
 _FRAME_AIRTIME_S = 0.7  # With longer frames, the same load gives a proportionally longer wait.
 _DELAY_MAX_S = 3.0
 _JAMMED_DELAY_S = 2.0
 _SAMPLE_INTERVAL_S = 5.0
-_SAMPLED_LEVEL_MARGIN = 2.0  # The empty frames end this far below the highest level.
-_DELAY_GAIN = 0.2  # Levels for each sample, times its relative error.
+_SAMPLED_LEVEL_MARGIN = 2.0  # Empty sample frames stop this far below the highest level.
+_DELAY_GAIN = 0.2  # Levels per sample, times its relative error.
 _ANSWER_DELAY_S = 0.6  # A frame that follows a reception this soon finds the channel clear, unless jammed.
-# The least wait is the modem's own latency. Its estimate rises this much with each sample, up to a limit.
+# The minimum delay estimates the modem's latency. It drifts upward by this much per sample, up to a limit.
 _LATENCY_DRIFT_S = 0.002
 _LATENCY_MAX_S = 0.5
 _AIRTIME_GAIN = 0.05
@@ -58,12 +58,12 @@ class AdmissionController:
         self._latency_s = _LATENCY_MAX_S
         self._handheld_airtime_s = self._airtime_s = 0.0  # Moving averages over the decoded frames.
         self._received_s = -math.inf
-        self._is_answer = self._is_full = False  # Of the frame in the modem.
+        self._is_answer = self._is_full = False  # Both describe the frame in the modem.
         self._is_clear = False  # The modem has reported that the last frame left promptly.
         self._overload_share, self._sent_s = 0.0, now_s
 
     def _get_level(self, now_s: float) -> float:
-        """A relay that decodes nothing, and has seen no jam since, limits its handhelds too much."""
+        """Return the decayed level. It decays faster while the channel is clear and nothing is decoded."""
         idle_start_s = max(self._received_s, self._updated_s) + _IDLE_AFTER_S * self._time_scale
         decay = _RELAY_DECAY_PER_S * (now_s - self._updated_s)
         if self._is_clear and not self._is_full:
@@ -83,9 +83,9 @@ class AdmissionController:
         return level if level >= _LEVEL_MIN else 0.0
 
     def get_overload_share(self, now_s: float) -> float:
-        """Return the recent share of time in which this relay has held its senders back."""
+        """Return the recent share of time in which this relay has throttled its senders."""
         elapsed_s = (now_s - self._sent_s) / self._time_scale
-        # A frame holds its hearers only for so long, and a relay in a cell sends none in contention.
+        # One frame pauses its receivers for a limited time, and a relay in a cell sends none in contention.
         held_s = min(elapsed_s, 2 * _FULL_PAUSE_S) * (self._is_full or self._level >= _LEVEL_MIN)
         share = 1 - (1 - self._overload_share) * math.exp(-held_s / _OVERLOAD_MEMORY_S)
         return share * math.exp((held_s - elapsed_s) / _OVERLOAD_MEMORY_S)
@@ -98,17 +98,17 @@ class AdmissionController:
         self._received_s = now_s
 
     def record_frame(self, is_full: bool, now_s: float) -> None:
-        """Note that a frame goes to the modem. With `is_full`, it tells the handhelds to hold messages."""
+        """Record a frame written to the modem. With `is_full`, it tells the handhelds to pause messages."""
         self._overload_share, self._sent_s = self.get_overload_share(now_s), now_s
         self._is_answer = now_s <= self._received_s + _ANSWER_DELAY_S * self._time_scale
         self._is_full = is_full
 
     def record_access_delay(self, delay_s: float, now_s: float) -> float:
-        """Apply the time for which that frame waited in the modem. Return when another sample is needed.
+        """Apply the access delay `delay_s` of the last frame, and return when another sample is needed.
 
-        A relay that decodes almost nothing has nothing to answer, so it sends empty frames meanwhile.
-        Only the handhelds' share of it counts, because the level cannot slow other relays.
-        The channel is quiet while the relay is full, but its backlog is not gone, so the level stays.
+        A relay that decodes almost nothing has nothing to answer, so it samples with empty frames. Only the
+        handhelds' share of the airtime counts, because the level cannot slow other relays. While the relay is
+        full, the channel is quiet but the backlog remains, so the level does not fall.
         """
         delay_s /= self._time_scale
         self._latency_s = min(self._latency_s + _LATENCY_DRIFT_S, max(delay_s, 0.0), _LATENCY_MAX_S)
@@ -133,8 +133,8 @@ class AdmissionController:
 class AdmissionGate:
     """Pauses the link's routine packets, while the parent is full or a relay advertises an admission level.
 
-    The waits for a level are exponential, and so memoryless: drawing one again applies a new level without
-    any bias. That is due at `timer_s`, which is infinite while no relay limits this node.
+    The waits for a level are exponential, and so memoryless: redrawing one applies a new level without bias.
+    The redraw is due at `timer_s`, which is infinite while no relay limits this node.
     """
 
     def __init__(self, context: RadioContext, link: LinkLayer, congestion: CongestionControl) -> None:
@@ -160,7 +160,7 @@ class AdmissionGate:
             level = max(frame.admission_level - _OTHER_RELAY_DISCOUNT * (not is_from_parent), 0.0)
             if frame.sender == self._relay or level > self.get_level(now_s):
                 self._relay, self._level, self._heard_s = frame.sender, level, now_s
-                # The handhelds that a full relay has held must not all resume at once.
+                # Handhelds paused by a full relay must not all resume simultaneously.
                 self._draw_waits(self._is_parent_full, now_s)
         if is_from_parent and (is_full or self._is_parent_full):
             self._is_parent_full = is_full
@@ -170,7 +170,7 @@ class AdmissionGate:
             self._pause_link(now_s)
 
     def record_frame(self, frame: Frame, now_s: float) -> None:
-        """Start the wait after this node's `frame`, which has packets. A proof finishes work, and is free."""
+        """Start the wait after this node's `frame`, which has packets. A proof is exempt."""
         if self.is_active and frame.hops[0].packet.kind is not PacketKind.PROOF:
             self._draw_waits(True, now_s)
 
@@ -190,7 +190,7 @@ class AdmissionGate:
         self._pause_link(now_s)
 
     def _draw_due_s(self, interval_s: float, now_s: float) -> float:
-        """No pause lasts much longer than `timer_s`, so none outlives this access mode."""
+        """Draw a pause of at most two redraw intervals, so that none outlasts this access mode."""
         delay_s = self._context.random.expovariate(1 / min(interval_s, _INTERVAL_MAX_S))
         return now_s + min(delay_s, 2 * _REDRAW_INTERVAL_S) * self._context.time_scale
 

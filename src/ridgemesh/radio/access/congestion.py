@@ -40,7 +40,7 @@ _EMERGENCY_SHARE = 0.25  # Of a single emergency's backoff.
 _EMERGENCY_LEVEL_MAX = 3.0
 _OVERLOAD_LEVEL = 3.0
 _OVERLOAD_MEMORY_S = 60.0
-_IDLE_AFTER_S = 40.0  # A branch behind a full relay is idle for shorter times, although it has no room.
+_IDLE_AFTER_S = 40.0  # A branch behind a full relay is idle for shorter times, although it has no capacity.
 _IDLE_WEIGHT = 15.0
 _EMERGENCY_ACK_DELAY_S = 0.7
 _EMERGENCY_ACK_TIMEOUT_S = 2.2
@@ -148,9 +148,10 @@ class CongestionControl:
         self._updated_s = now_s
 
     def is_expedited(self, is_emergency: bool, now_s: float) -> bool:
-        """Every privilege costs airtime, and so would slow a burst of emergencies.
+        """Return whether an emergency gets the short timers, whose airtime would slow a burst of emergencies.
 
-        In an overload, routine timers would be too slow for any emergency, so only a burst loses them.
+        In an overload, routine timers would be too slow for any emergency, so only a burst loses the short
+        ones.
         """
         if not is_emergency or self.emergencies.is_single(now_s):
             return is_emergency
@@ -161,15 +162,15 @@ class CongestionControl:
         return now_s < self._overload_s + _OVERLOAD_MEMORY_S * self._context.time_scale
 
     def record_overload(self, now_s: float) -> None:
-        """Note that a relay in range, or this one, is full or saturated."""
+        """Record that a relay in range, or this one, is full or saturated."""
         self._overload_s = self._discounted_overload_s = self._traffic_s = now_s
 
     def record_traffic(self, now_s: float) -> None:
-        """Note a relay's frame with packets."""
+        """Record a relay's frame with packets."""
         self._discounted_overload_s, self._traffic_s = now_s - self.get_overload_age_s(now_s), now_s
 
     def get_overload_age_s(self, now_s: float) -> float:
-        """Time without traffic counts many times, because it shows that the channel has room."""
+        """Idle time is weighted by `_IDLE_WEIGHT`, because it shows that the channel has spare capacity."""
         idle_s = max(now_s - self._traffic_s - _IDLE_AFTER_S * self._context.time_scale, 0)
         return now_s - self._discounted_overload_s + _IDLE_WEIGHT * idle_s
 

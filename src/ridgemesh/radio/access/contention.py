@@ -23,7 +23,7 @@ _RELAY_GAP_S = 6.0
 _HANDHELD_GAP_S = 2.4
 _LOSS_GAP_S = 9.0  # Added for a handheld, times the square of its share of retries.
 _GAP_WINDOW_SHARE = 0.3
-# Relays that take turns share one channel, on which a gateway's frames finish work and a relay's start it.
+# Where relays share one channel, a gateway's frames complete messages and so get the shorter gap.
 _TURN_GAP_WINDOW_SHARES = {Role.GATEWAY: 0.15, Role.RELAY: 0.6}
 _STEEP_GAP_LEVEL = 3.0  # Above it, that share doubles with each level, because all relays have a backlog.
 _STRICT_GAP_LEVEL = 2.0
@@ -208,7 +208,10 @@ class ContentionAccess:
         return data
 
     def _record_relay_load(self, relay: int, is_full: bool, admission_level: float, now_s: float) -> None:
-        """Only a full gateway shows too many messages. Announces fill relays too, and must drain promptly."""
+        """Only a full gateway implies too many messages.
+
+        Announces also fill relays, and must drain promptly.
+        """
         if is_full or admission_level:
             self._congestion.record_overload(now_s)
         if is_full and self._context.roster.get_role(relay) is Role.GATEWAY:
@@ -225,7 +228,7 @@ class ContentionAccess:
         )
 
     def _delay_resumption(self, now_s: float) -> bool:
-        """Return whether a handheld's routine frame, which a silence has held back, waits once more."""
+        """Return whether a handheld's routine frame, which a silence has deferred, gets another backoff."""
         context, link = self._context, self._link
         is_held = self._get_content_due_s() < self._silence_end_s != self._resumed_silence_end_s
         is_answer = now_s < self._addressed_s + _ANSWER_INTERVAL_S * context.time_scale

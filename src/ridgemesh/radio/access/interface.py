@@ -1,4 +1,4 @@
-"""What `RadioNetwork` asks of channel access, and what it gives to it."""
+"""The interface between `RadioNetwork` and a channel access mode."""
 
 from typing import Any, NamedTuple, Protocol
 
@@ -13,7 +13,10 @@ from ridgemesh.radio.wire.frame import Frame
 
 
 class RadioParts(NamedTuple):
-    """What all access modes share. Each takes its packets from `link`, and reports their results to it."""
+    """The parts that all access modes share.
+
+    Each mode gets packets from `link`, and reports results to it.
+    """
 
     context: RadioContext
     port: ModemPort
@@ -27,10 +30,10 @@ class ChannelAccess(Protocol):
     """Owns the modem and its timers, and decides when a frame leaves."""
 
     def receive_bytes(self, data: bytes, margin_db: float | None, now_s: float) -> Frame | None:
-        """Return the frame in `data` if it is authentic, current and of use to routing."""
+        """Return the frame in `data` if it is authentic, current and relevant to routing."""
 
     def handle_frame(self, frame: Frame, data: bytes, margin_db: float | None, now_s: float) -> None:
-        """Take the packets and the feedback of `frame`, which routing has just observed."""
+        """Process the packets and the feedback of `frame`, which routing has just observed."""
 
     def handle_modem_ready(self, now_s: float) -> None: ...
 

@@ -54,7 +54,7 @@ def _rank_with_age(
     So do all old probes under a low duty cycle, where the next frame is minutes away.
     """
     age_max_s = _OVERDUE_AGE_S * context.time_scale
-    if entry.is_bulk:  # It has had its wait, so it takes its turn among the routine packets.
+    if entry.is_bulk:  # It has already waited, so it ranks as a routine packet.
         return 2, 0.0
     payload_class = get_payload_class(link.queue.read_packet(entry))
     is_downward_fragment = entry.kind == PacketKind.FRAGMENT and not entry.is_upward

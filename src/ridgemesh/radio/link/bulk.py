@@ -11,14 +11,14 @@ from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.context import RadioContext
 from ridgemesh.radio.link.queue import QueueEntry, compute_age_s
 
-# In a queue; the longest packet has five fragments. The retries of those ahead expire within 300 s, so a
-# relay transmits each within 480 s.
+# Per queue. The longest packet has five fragments. The retries of those ahead expire within 300 s, so a relay
+# transmits each within 480 s.
 BULK_COUNT_MAX = 6
 
 # The longest frame with one packet lasts 1.2 s, so bulk takes 4% of a saturated relay's time.
 _RELAY_INTERVAL_MAX_S = 30.0
 _HANDHELD_INTERVAL_MAX_S = 120.0  # The five fragments of the longest packet leave within its lifetime.
-# Bulk frames count as load themselves, so they alone keep the channel little busier than the first share.
+# Bulk frames count as load, so bulk traffic alone keeps the busy share near `_UNPACED_BUSY_SHARE`.
 _UNPACED_BUSY_SHARE = 0.08
 _SATURATED_BUSY_SHARE = 0.25
 

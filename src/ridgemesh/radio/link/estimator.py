@@ -46,9 +46,10 @@ _LOST_SILENCE_MIN_S = 60.0
 _JOINT_SILENCE_MIN_S = 145.0
 _RECEPTION_RANGE = 0.4, 0.9
 _PAGING_MISS_COUNT = 3
-_UNACKNOWLEDGED_SUSPICION = 0.35  # Of each such frame. Under contention, 70% of a link's frames may collide.
+# Per unacknowledged frame. Under contention, 70% of a link's frames may collide.
+_UNACKNOWLEDGED_SUSPICION = 0.35
 _UNACKNOWLEDGED_COUNT_MAX = 60
-_UNACKNOWLEDGED_MEMORY_S = 900.0  # Nothing tests a link that is not used.
+_UNACKNOWLEDGED_MEMORY_S = 900.0  # The count decays, because an unused link gets no new samples.
 # Costs, in perfect hops.
 _WEAK_LINK_COST = 26.0
 _WEAK_LINK_SCALE_DB = 2.4
@@ -82,7 +83,7 @@ class Neighbor(NamedTuple):
     cost: float
     interference: float
     has_uplink: bool
-    sequence_number: int = 0  # Of its route. `sequence` is that of its last frame.
+    sequence_number: int = 0  # The route's sequence number. `sequence` is the last frame's.
     # From its beacons:
     interval_s: float = _INITIAL_INTERVAL_S
     booted_s: float = -math.inf  # Infinite if that was long ago.
@@ -91,7 +92,7 @@ class Neighbor(NamedTuple):
     root: int = 0  # 0 until a beacon is heard.
     path: bytes = b""
     hears_no_relay: bool = False
-    unacknowledged_count: float = 0.0  # Frames since its last acknowledgement. Its other frames leave this.
+    unacknowledged_count: float = 0.0  # Frames since the last acknowledgement. Other frames do not reset it.
 
     @property
     def hop_count(self) -> int:

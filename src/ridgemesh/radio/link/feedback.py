@@ -47,11 +47,11 @@ class Feedback:
         self.due_s = min(self.due_s, due_s)
 
     def request_frame(self, due_s: float) -> None:
-        """Have a frame leave by `due_s`, even if it is empty."""
+        """Request a frame by `due_s`, even if it is empty."""
         self.due_s = min(self.due_s, due_s)
 
     def add_indication(self, handheld: int, keeps_acks: bool = False) -> None:
-        """Name `handheld`, whose proof has just been sent. That ends its repeated acknowledgements.
+        """Indicate that the proof for `handheld` has been sent, which ends its repeated acknowledgements.
 
         In a cell, a handheld inquires only about an acknowledged message, and so needs `keeps_acks`.
         """

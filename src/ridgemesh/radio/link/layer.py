@@ -270,7 +270,7 @@ class LinkLayer:
         ]
 
     def pause_packets(self, message_end_s: float, control_end_s: float, now_s: float) -> None:
-        """Hold upward routine messages and control packets until these times, which replace earlier ones."""
+        """Pause upward routine messages and control packets until these times, which replace earlier ones."""
         self._message_pause_end_s, self._control_pause_end_s = message_end_s, control_end_s
         self.update_timers(now_s)
 

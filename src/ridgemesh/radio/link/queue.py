@@ -34,9 +34,9 @@ def _create_flags(packet: Packet, is_upward: bool) -> int:
 
 @cache_in_simulation(256)
 def compute_digest(packet: Packet, is_upward: bool) -> bytes:
-    """Name a packet by its content. One that turns at the root passes a relay once in each direction.
+    """Identify a packet by its content and direction. One that turns at the root passes a relay both ways.
 
-    Each class has its own name, so that an emergency is not merged into a routine copy that is still queued.
+    The class is included, so that an emergency is not merged into a routine copy that is still queued.
     """
     header = struct.pack(
         ">BBHH", packet.kind, _create_flags(packet, is_upward), packet.source, packet.destination
@@ -116,7 +116,7 @@ class QueueEntry(NamedTuple):
 
     @property
     def is_backlog(self) -> bool:
-        """Whether the packet is unacknowledged and not bulk. The others give way to any new packet."""
+        """Whether the packet is unacknowledged and not bulk. Any new packet may evict the others."""
         return self.state < EntryState.RETAINED and not self.flags & BULK_FLAG
 
 

@@ -19,9 +19,9 @@ class PlannerSettings:
     cell_message_s: float = 1.39
     link_message_s: float = 0.762
     exchange_s: float = 1.04  # An empty poll and its response.
-    parent_link_share: float = 0.75  # Of `link_message_s`. A child also waits for its polls.
+    parent_link_share: float = 0.75  # The parent's share of `link_message_s`. A child also waits for polls.
     exchanges_per_visit: float = 1.7  # At the parent.
-    visit_attempt_power: float = 3.0  # A child that misses a poll waits for long.
+    visit_attempt_power: float = 3.0  # A missed poll costs the child a long wait.
     idle_work_share: float = 0.08  # Beacons, reports and unused grants.
     cell_frame_s: float = 0.584  # An empty cell frame, until its window opens.
 
@@ -34,7 +34,7 @@ class PlannerSettings:
     weak_handheld_cost: float = 9.0
     weak_handheld_scale_db: float = 3.29
 
-    link_conflict_weight: float = 1.5  # Of a handheld behind a link, relative to one in the cell.
+    link_conflict_weight: float = 1.5  # The weight of a handheld behind a link, relative to one in the cell.
     # A poll or response lasts seconds, so it overlaps a frame of even an empty cell with this probability.
     link_overlap: float = 0.5
     two_hop_conflict: float = 0.1
@@ -42,13 +42,13 @@ class PlannerSettings:
 
     # Each relay and each link of a path multiplies the late share by the exponential of its lateness.
     late_share_min: float = 0.0035
-    saturation_lateness: float = 3.9  # Of a cell's own messages, at a utilization of 1.
-    transit_lateness: float = 0.62  # Of its children's messages, relative to that.
+    saturation_lateness: float = 3.9  # For a cell's own messages, at a utilization of 1.
+    transit_lateness: float = 0.62  # For its children's messages, relative to `saturation_lateness`.
     lateness_power: float = 4.0
     link_lateness: float = 2.0  # Times the link's cost.
     depth_lateness: float = 0.0  # Added for a link whose parent is no root.
 
-    # A revision changes a parent or a frequency only for this gain for each handheld that it affects.
+    # A revision changes a parent or a frequency only for this gain per affected handheld.
     parent_change_cost: float = 0.02
     parent_change_lateness: float = 0.1  # For the noise of the measurements. More on a weak link.
     frequency_change_cost: float = 0.15
@@ -73,7 +73,7 @@ class PlannerSettings:
         return self.price_gain * math.pow(min(utilization, _PRICED_UTILIZATION_MAX), self.price_power)
 
     def compute_lateness(self, utilization: float) -> float:
-        """It continues linearly above a `utilization` of 1."""
+        """Return the lateness, which grows linearly above a `utilization` of 1."""
         excess = self.lateness_power * max(utilization - 1, 0)
         return self.saturation_lateness * (math.pow(min(utilization, 1), self.lateness_power) + excess)
 

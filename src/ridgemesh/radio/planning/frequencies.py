@@ -1,4 +1,4 @@
-"""Assigns home frequencies, to minimize the frames that transmissions on the same frequency destroy."""
+"""Assigns home frequencies, to minimize the frames lost to co-channel interference."""
 
 import math
 from collections import defaultdict
@@ -16,7 +16,7 @@ _ROUND_COUNT, _REVISION_ROUND_COUNT = 75, 15
 _STEPS_PER_RELAY = 20  # In each round.
 _FLOWS_PER_YIELD = 500
 _INITIAL_TEMPERATURE, _REVISION_TEMPERATURE = 5.0, 0.05
-_RATE_MIN_PER_S = 0.002  # Of a handheld. A plan for a light load keeps the frequencies that a peak needs.
+_RATE_MIN_PER_S = 0.002  # Per handheld. A plan for a light load keeps the frequencies that a peak needs.
 # The airtime of a message and its proof: from a handheld, to a handheld, and in each direction of a link.
 _UPWARD_S, _DOWNWARD_S, _LINK_S = 0.8, 0.35, 0.3
 _IDLE_LINK_DUTY = 0.03
@@ -27,10 +27,10 @@ _CONTENTION_CONFLICT = 0.02  # For each handheld on frequency 0, which also has 
 
 
 class _Flow(NamedTuple):
-    owner: int  # The relay on whose home frequency it runs.
+    owner: int  # The relay whose home frequency the flow uses.
     sender: int
     receiver: int
-    weight: float  # The handhelds that depend on it.
+    weight: float  # The number of handhelds that depend on the flow.
     duty: float
 
 
@@ -115,7 +115,8 @@ def assign_frequencies(
     previous = {relay: frequency for relay, frequency in previous.items() if frequency < frequency_count}
     frequencies = {relay: previous.get(relay, random.randrange(frequency_count)) for relay in forest.relays}
     frequencies |= dict.fromkeys(pinned & frequencies.keys(), 0)
-    costs = {relay: [0.0] * frequency_count for relay in forest.relays}  # Of each choice, given the others.
+    # The cost of each choice, given the others.
+    costs = {relay: [0.0] * frequency_count for relay in forest.relays}
     for address, relay in forest.relays.items():
         costs[address][0] = _CONTENTION_CONFLICT * (relay.handheld_count + relay.subtree_handheld_count + 1)
         if address in previous:

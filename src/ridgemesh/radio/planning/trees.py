@@ -14,12 +14,12 @@ from ridgemesh.radio.planning.survey import Survey
 IDLE_HANDHELD_COUNT = 3  # Added to each cell's weight, because handhelds may enter an empty one.
 
 _ROUND_COUNT = 9
-_RESTORE_PASS_COUNT = 3  # A move can be impossible until another has been made.
+_RESTORE_PASS_COUNT = 3  # A move can depend on an earlier one.
 _STEPS_PER_RELAY = 40  # In each round.
 _MOVES_PER_YIELD = 500
 _INITIAL_TEMPERATURE, _REVISION_TEMPERATURE = 5.0, 2.0
 _SELECTION_HYSTERESIS = 0.1
-# Of the difference between a relay's measured and predicted utilization. Reports are up to 10 minutes old.
+# Applied to the error of a relay's predicted utilization. Reports are up to 10 minutes old.
 _CORRECTION_GAIN, _CORRECTION_MAX = 0.8, 0.35
 _LATE_SHARE_SCALE, _EXPONENT_MAX = 0.25, 30.0
 
@@ -38,7 +38,7 @@ class PlannedRelay:
     children: list["PlannedRelay"] = field(default_factory=list)
     handheld_count: int = 0
     previous_parent: int = 0  # In the plan that is being revised.
-    correction: float = 0.0  # Of the utilization, for the losses and long texts that no survey shows.
+    correction: float = 0.0  # Added to the utilization, for losses and long texts that no survey shows.
     # `Forest.update_tree` derives the rest.
     subtree_handheld_count: int = 0
     work_share: float = 0.0  # The share of time that payload takes.
@@ -171,10 +171,11 @@ class Forest:
         return price
 
     def restore_parents(self, parents: Mapping[int, int], corrections: Mapping[int, float]) -> None:
-        """Start from those of `parents` that are still possible, and charge for leaving them.
+        """Start from those of `parents` that are still possible, and add a cost for changing them.
 
-        A saturated cell delivers less than its demand, so the measured utilizations correct the model.
-        A relay without a current one keeps its item of `corrections`, or its branch would return to it.
+        A saturated cell delivers less than its demand, so the measured utilizations correct the model. A
+        relay without a current measurement keeps its item of `corrections`, or its branch would move back to
+        it.
         """
         for _ in range(_RESTORE_PASS_COUNT):
             for address, relay in self.relays.items():
@@ -228,7 +229,7 @@ class Forest:
         self._update_trees()
 
     def move_relay(self, relay: PlannedRelay, parent: PlannedRelay) -> bool:
-        """Return False if `parent` is unchanged, has no room, or is below `relay`."""
+        """Return False if `parent` is unchanged, has `CHILD_COUNT_MAX` children, or is below `relay`."""
         path = parent.list_path()
         if parent is relay.parent or relay in path or len(parent.children) >= CHILD_COUNT_MAX:
             return False

@@ -30,9 +30,8 @@ _ANSWER_INTERVAL_S = 900.0
 _ADDRESSED_ANSWER_INTERVAL_S = 120.0
 _LIMITED_ANSWER_INTERVAL_S = 600.0  # Replaces that after an answer beyond the requester's allowance.
 _ANSWER_BURST_COUNT = 4
-_PAGING_LIFETIME_S = (
-    75.0  # An older request gets no further copy, because its handheld has probably answered.
-)
+# An older request gets no further copy, because its handheld has probably answered.
+_PAGING_LIFETIME_S = 75.0
 _PAGING_INTERVAL_S = 60.0  # Paging requests bring a beacon forward at most this often.
 # On a busier channel they wait for a regular beacon, because collisions cause most of them.
 _PAGING_BUSY_SHARE_MAX = 0.15

@@ -1,8 +1,8 @@
 """Loop freedom by sequence numbers, which are whole seconds of mesh time that only a root issues.
 
-A relay advertises no number that it has not had from its parent, and never a lower one than before. No
-descendant can therefore advertise a higher number, and a neighbor that does is *feasible* as a new parent.
-All roots share the mesh time, so numbers compare between trees, and a root needs no stored counter.
+A relay advertises only numbers received from its parent, and never a lower one than before. No descendant can
+therefore advertise a higher number, and a neighbor that does is *feasible* as a new parent. All roots share
+the mesh time, so numbers are comparable between trees, and a root needs no stored counter.
 """
 
 import math
@@ -17,7 +17,7 @@ from ridgemesh.radio.wire.routing_items import (
     encode_sequence_code,
 )
 
-REQUEST_COUNT = 3  # A neighbor that is silent after so many requests is no longer awaited.
+REQUEST_COUNT = 3  # The wait for a neighbor ends after this many unanswered requests.
 
 _CODE_STEP_MIN_S = 12  # A smaller increase is not worth replacing the cost in an advertisement.
 
@@ -25,14 +25,15 @@ _CODE_STEP_MIN_S = 12  # A smaller increase is not worth replacing the cost in a
 class Feasibility:
     """A relay that prefers an infeasible neighbor stops raising its number, until that neighbor's is higher.
 
-    If the wait `is_urgent`, its beacons request such a number, and relays pass the request to their root.
+    If the wait `is_urgent`, its beacons request a higher number, and relays forward the request to their
+    root.
     """
 
     def __init__(self, context: RadioContext) -> None:
         self._context = context
         self._advertised_number = -1  # The highest since the start, or since the last change of the timebase.
         self._available_number = 0  # The parent's, or the last that this node has issued as a root.
-        self._requested_number = -1  # A neighbor needs a higher one than this.
+        self._requested_number = -1  # A neighbor has requested a number above this.
         self._loss_number = -1  # The mesh time at which this node last lost an uplink.
         self._awaited_neighbor = self._request_count = 0
         self._has_sent_code = False  # In the last frame.
@@ -48,7 +49,10 @@ class Feasibility:
         self._loss_number = int(self._context.clock.get_mesh_time_s(now_s))
 
     def await_neighbor(self, address: int, is_urgent: bool) -> None:
-        """Name the infeasible neighbor that is better than the parent. The `address` 0 ends the wait."""
+        """Wait for the infeasible neighbor that is better than the parent.
+
+        An `address` of 0 ends the wait.
+        """
         if (address, is_urgent) != (self._awaited_neighbor, self.is_urgent):
             self._awaited_neighbor, self.is_urgent, self._request_count = address, is_urgent, 0
 
@@ -85,7 +89,10 @@ class Feasibility:
         return is_waiting and (has_priority or not self.is_requested)
 
     def take_code(self, now_s: float) -> int | None:
-        """Return the number for an advertisement, or None. At least every other one keeps its cost."""
+        """Return the code for an advertisement, or None.
+
+        At least every second one carries the cost instead.
+        """
         number, context = self._compute_next_number(), self._context
         is_due = number >= self._advertised_number + _CODE_STEP_MIN_S * context.time_scale
         code = None

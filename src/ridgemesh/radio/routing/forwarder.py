@@ -165,7 +165,7 @@ class Forwarder:
             self._link.acknowledge_frame(frame, now_s)
 
     def accept_hops(self, frame: Frame, now_s: float) -> bool:
-        """Take each packet of `frame` at a relay, whatever its backlog. Return whether all found room."""
+        """Queue each packet of `frame` at a relay, regardless of its backlog. Return whether all fit."""
         router = self._router
         assert isinstance(router, RelayRouter)
         return sum(self._accept_hop(router, hop, frame, now_s) for hop in frame.hops) == len(frame.hops)

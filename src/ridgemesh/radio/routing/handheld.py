@@ -37,7 +37,7 @@ _FAILOVER_WINDOW_S = 120.0  # When a relay is silent although this handheld has 
 _PREFERRED_UPDATE_DELAY_S = 6.0, 12.0  # An acknowledged packet within this time replaces the update.
 _PAGING_INTERVAL_S = 150.0  # An earlier paging request is a copy of the last.
 _SEARCH_INTERVAL_S = 300.0, 500.0  # Without a relay. A dense district's beacons are rarer.
-# Where all relays share a channel, the first updates and announces take so many shared windows.
+# Where all relays share a channel, the first updates and announces spread over this many shared windows.
 _DENSE_UPDATE_WINDOW_COUNT = 1.8
 _DENSE_ANNOUNCE_WINDOW_COUNT = 2.4
 _ANNOUNCE_PAUSE_WINDOW_COUNT = 1 / 3
@@ -334,7 +334,7 @@ class HandheldRouter(Router):
 
     def record_ack(self, next_hop: int, acknowledger: int, now_s: float, may_turn: bool = False) -> None:
         """A packet that may turn at a relay postpones no update, because no gateway need see it."""
-        if next_hop:  # 0 stands for a packet from `acknowledger`, which need not hear this handheld.
+        if next_hop:  # 0 means a packet from `acknowledger`, which may not hear this handheld.
             self.neighbors.record_ack(acknowledger)
         neighbor = self.neighbors.get_neighbor(acknowledger)
         self.solicitor.reset_backoff()

@@ -1,4 +1,4 @@
-"""A relay's choice among the candidates for its parent, and what its frames say about that choice."""
+"""A relay's selection of its parent, and the sequence numbers and requests that its frames advertise."""
 
 import math
 
@@ -69,7 +69,7 @@ class ParentSelector:
         self._hears_no_relay = hears_no_relay
 
     def _compute_hysteresis(self, candidates: list[Neighbor], now_s: float) -> float:
-        """A move has the whole subtree report, so the hysteresis grows with the recent moves."""
+        """A move causes a report from the whole subtree, so the hysteresis grows with the recent moves."""
         cost = min((self._router.compute_path_cost(other, now_s) for other in candidates), default=0.0)
         hysteresis = max(_HYSTERESIS, _HYSTERESIS_COST_SHARE * cost) * (1 + self._count_moves(now_s) ** 2)
         return hysteresis + _HYSTERESIS * _DENSE_HYSTERESIS_COUNT * self._neighbors.is_dense
@@ -86,9 +86,9 @@ class ParentSelector:
             self._election_end_s = now_s + _ELECTION_S * self._context.time_scale
 
     def _refresh_number(self, now_s: float) -> None:
-        """Rising numbers keep a node from joining another tree, so none is taken during an election.
+        """Update the sequence number, except in an election, where a rising one prevents a change of tree.
 
-        Nor is one taken from a parent that may not hear this node, unless a neighbor has requested it.
+        A parent that may not hear this node is not followed either, unless a neighbor has requested a number.
         """
         if parent := self._neighbors.get_neighbor(self._router.parent):
             if parent.unacknowledged_count < _UNACKNOWLEDGED_COUNT_MAX or self.feasibility.is_requested:

@@ -32,7 +32,7 @@ _ROOT_COST_MEMORY_S = 300.0
 _DEGRADED_ROOT_COST = 10.0
 _SILENT_ROOT_COST = 32.0  # Only handhelds without another relay then use it, and so test its receiver.
 _SOLICITATION_COUNT = 3
-# Any root uses these. A fragment can be part of a broadcast.
+# The kinds that any root handles. A fragment can be part of a broadcast.
 _TREE_KINDS = PacketKind.ATTACH, PacketKind.ROUTING, PacketKind.GROUP, PacketKind.PLAN, PacketKind.FRAGMENT
 _FIRST_REPORT_DELAY_S = 40.0  # A relay in a boot loop sends none.
 _REPORT_WINDOW_PER_HOP_S = 10.0  # The reports of a deep branch all cross its first link.
@@ -399,7 +399,7 @@ class RelayRouter(Router):
         return 0 if awaits_route else entry.destination
 
     def awaits_uplink(self, entry: QueueEntry) -> bool:
-        """Return whether `entry` stays here, because a root without an uplink has no use for it."""
+        """Return whether `entry` stays queued here, because a root without an uplink cannot deliver it."""
         if not entry.is_upward or self.has_uplink or self._context.is_handheld(entry.destination):
             return False
         return entry.destination != UPLINK_ADDRESS or entry.kind not in _TREE_KINDS

@@ -28,7 +28,7 @@ class Solicitor:
         self.due_s = min(self.due_s, max(due_s, self._allowed_s))
 
     def restart_soliciting(self, now_s: float) -> None:
-        """Ask the last target again without a backoff, because it could not verify the earlier requests."""
+        """Solicit the last target again without a backoff, since it could not verify earlier requests."""
         self._backoff_s, self._allowed_s = _BACKOFF_MIN_S, now_s
         self.start_soliciting(self._target, _RESTART_ATTEMPT_COUNT, now_s + self._context.draw_delay_s(0, 1))
 

@@ -31,7 +31,7 @@ SLOT_COUNT_MAX = GRANT_COUNT_MAX = 31
 SLOT_PAYLOAD_BYTES = 3, 20, 32, 44  # An update, a location, a short text and most texts.
 GRANT_BYTES = 3
 GRANT_BYTES_MAX = 511
-# A request names the first of these sizes that is enough. The last ones hold two fragments and a few texts.
+# A request is rounded up to one of these sizes. The largest fit two fragments and a few texts.
 REQUEST_SIZES_BYTES = (0, *range(12, 74), *range(74, 334, 4))
 REQUEST_BYTES_MAX = REQUEST_SIZES_BYTES[-1]
 REQUEST_BYTES = 2
@@ -52,7 +52,7 @@ _ANNOUNCEMENT = struct.Struct(">BH")  # price, frequency and delay
 _PERIOD_MIN_S = 1.0
 _NEEDED_PERIOD_STEPS_PER_S = 8
 _UNSOLICITED_CODE = 255  # As the backlog of a response.
-_PRICE_SCALE = 40  # Of the square root, which keeps low prices exact.
+_PRICE_SCALE = 40  # Scales the square root of a price, which gives low prices a finer resolution.
 _RETRY_FLAG, _REQUEST_FLAG = 1, 2  # In a slot's type. The first is the high bit of its `SlotAccess`.
 _SIZE_BITS, _SLACK_BITS = 7, 6  # Of its request, after three flags.
 
@@ -68,7 +68,7 @@ class HeaderType(IntEnum):
 
 
 class SlotAccess(IntEnum):
-    """How a handheld has got its slot. The relay infers the congestion of random access from it."""
+    """How a handheld obtained its slot. The relay infers the congestion of random access from it."""
 
     FIRST_ATTEMPT = 0
     GRANTED = 1
@@ -116,12 +116,15 @@ class PollHeader(NamedTuple):
 
     @property
     def is_probe(self) -> bool:
-        """A probe follows a poll without waiting for its response. Only a child that missed that answers."""
+        """A probe follows a poll without waiting for its response.
+
+        Only a child that missed the poll answers.
+        """
         return self.confirms and not self.grant_bytes
 
     @property
     def needs_response(self) -> bool:
-        """A poll with items needs one in any case. Otherwise this one only confirms the last response."""
+        """Whether a poll without items needs a response, and does not only confirm the last one."""
         return bool(self.grant_bytes or self.may_continue)
 
 
@@ -134,7 +137,7 @@ class ResponseHeader(NamedTuple):
 
 
 class UnsolicitedHeader(NamedTuple):
-    """Outside any visit, a relay sends emergencies to `neighbor`, or asks it for an appointment."""
+    """Outside any visit, a relay sends emergencies to `neighbor`, or requests an appointment."""
 
     neighbor: int
     is_upward: bool
@@ -158,9 +161,9 @@ class SlotHeader(NamedTuple):
     access: SlotAccess
     request_bytes: int = 0
     is_emergency: bool = False  # Of the request.
-    inquiry_age_s: int = 0  # If not 0, it has missed a proof that is at most this old.
-    is_standing: bool = False  # The request is for messages that the handheld only expects.
-    slack_s: int = 0  # Of the request: how long its packets can wait and still be proven in time.
+    inquiry_age_s: int = 0  # If not 0, the sender has missed a proof that is at most this old.
+    is_standing: bool = False  # The request is for expected messages.
+    slack_s: int = 0  # How long the requested packets can wait and still be proven in time.
 
     @property
     def is_granted(self) -> bool:

@@ -23,7 +23,7 @@ UPTIME_STEP_S = 8
 UPTIME_MAX_S = 255 * UPTIME_STEP_S
 INTERVAL_STEP_S = 4
 INTERVAL_MAX_S = 255 * INTERVAL_STEP_S
-SEQUENCE_AGE_MAX_S = 0xFFF  # Stands for the sequence number 0. A lower number than the true one is safe.
+SEQUENCE_AGE_MAX_S = 0xFFF  # Encodes the sequence number 0. A lower number than the true one is safe.
 REQUEST_AGE_MAX_S = 0xFF
 SEQUENCE_CODE_COUNT = 128
 
@@ -49,7 +49,7 @@ _CODE_LEAD_MAX_S = 4
 
 
 class Advertisement(NamedTuple):
-    """In every frame of a relay. A `sequence_code` takes the bits of `cost` and `interference`."""
+    """Part of every frame of a relay. A `sequence_code` replaces `cost` and `interference`."""
 
     has_uplink: bool = False
     cost: float = 0.0  # To the root, in perfect hops.
@@ -110,7 +110,7 @@ def encode_advertisement(advertisement: Advertisement) -> bytes:
 
 
 def parse_advertisement(body: bytes) -> Advertisement:
-    """One with a sequence code gets the highest cost, which counts only for a new neighbor."""
+    """An advertisement with a sequence code gets the highest cost, which counts only for a new neighbor."""
     route, load = body[0], body[1]
     has_code = load & 15 == _SEQUENCE_CODE_MARKER
     return Advertisement(

@@ -76,7 +76,7 @@ class BoundaryChecker:
         self._frame_contents: dict[bytes, set[tuple[int, bytes]]] = {}
 
     def record_guest(self, name: str, identity: Identity, certificate: bytes) -> None:
-        """Note that the handheld `name` runs with `identity` from now on, as the guest of `certificate`."""
+        """Record that the handheld `name` runs with `identity` from now on, as the guest of `certificate`."""
         district = self._context.district
         district.roster.store_certificate(certificate)
         district.identities[name] = identity

@@ -11,10 +11,10 @@ from ridgemesh.radio.access.cells.budget import FrameBudget
 from ridgemesh.radio.access.cells.timing import GUARD_S, SLOT_HEADER_BYTES, SlotTiming
 from ridgemesh.radio.wire.cell_headers import GRANT_BYTES
 
-GAP_ADDRESS = 0  # A grant to this address is time that no handheld uses.
+GAP_ADDRESS = 0  # A grant to this address reserves idle time.
 
 _FRAME_BYTES = 155  # No slot starts before a frame of this size has ended. Only a first packet may exceed it.
-_STEP_FRAME_COUNT = 3.2  # A step lasts as long as this many such frames: 4.5 s at 1 kbit/s.
+_STEP_FRAME_COUNT = 3.2  # The step length in such frames: 4.5 s at 1 kbit/s.
 _LATENESS_MAX_S = 0.3
 
 

@@ -1,4 +1,4 @@
-"""The room in a cell frame, and in the granted slots that follow it."""
+"""The capacity of a cell frame, and of the granted slots that follow it."""
 
 from collections.abc import Iterable
 

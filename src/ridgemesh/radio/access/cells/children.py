@@ -9,27 +9,27 @@ from ridgemesh.radio.access.cells.station import Station
 from ridgemesh.radio.tables import AddressTable
 from ridgemesh.radio.wire.cell_headers import BACKLOG_BYTES_MAX
 
-_ABSENT_MISS_COUNT = 6  # After so many appointments without a response, a child must join again.
+_ABSENT_MISS_COUNT = 6  # After this many appointments without a response, a child must join again.
 
 
 class ChildLink(NamedTuple):
     address: int
-    due_s: float  # Its next or current appointment.
-    interval_s: float  # Between its appointments, as the last poll stated it.
-    duration_s: float  # The mean of its visits.
-    lag_s: float = 0.0  # For each miss, a child that has not heard `interval_s` comes this much later.
-    needed_period_s: float = 0.0  # Of its subtree.
-    timeout_share: float = 0.0  # Of its polls.
-    has_loss: bool = False  # Since the last long frame that arrived. Only a second loss shrinks the frames.
+    due_s: float  # The start of the next or current appointment.
+    interval_s: float  # Between appointments, as sent in the last poll.
+    duration_s: float  # The mean duration of a visit.
+    lag_s: float = 0.0  # The drift per miss of a child that has not received `interval_s`.
+    needed_period_s: float = 0.0  # The period that the child's subtree needs.
+    timeout_share: float = 0.0  # The share of polls that time out.
+    has_loss: bool = False  # Since the last long frame received. Only a second loss shrinks the frames.
     backlog_bytes: int = 0
     mean_response_bytes: float = 0.0
     limit_bytes: int = BACKLOG_BYTES_MAX
-    sequence: int = 0  # Of the last poll.
+    sequence: int = 0  # The sequence number of the last poll.
     history: int = 0  # Bit i is set if the response to poll `sequence - i` was accepted.
     miss_count: int = 0
     needs_beacon: bool = True
     update_id: int = 0  # As for `UpdateOutbox.take_frame`.
-    frequency: int = -1  # Its home frequency, once it has stated that.
+    frequency: int = -1  # The child's home frequency, or -1 if unknown.
 
     def skip_appointments(self, time_s: float) -> "ChildLink":
         """Return the record with the first appointment from `time_s` on."""
@@ -38,7 +38,7 @@ class ChildLink(NamedTuple):
 
 
 class ChildTable(AddressTable[ChildLink]):
-    """An absent child keeps its record, and so its sequence numbers, until another needs the room."""
+    """An absent child keeps its record and sequence numbers until the table is full."""
 
     def __init__(self, station: Station) -> None:
         super().__init__(
@@ -67,7 +67,7 @@ class ChildTable(AddressTable[ChildLink]):
         return [c for c in self if c.address != excluded_address and c.miss_count < _ABSENT_MISS_COUNT]
 
     def _list_spans(self, address: int, own_visits: list[Span], origin_s: float) -> list[Span]:
-        """Return each visit but that of the child `address`, with its start counted from `origin_s`."""
+        """Return the visits of all but the child `address`, with start times relative to `origin_s`."""
         spans = own_visits + [(child.due_s, child.duration_s) for child in self.list_children(address)]
         return [(start_s - origin_s, duration_s) for start_s, duration_s in spans]
 
@@ -88,7 +88,7 @@ class ChildTable(AddressTable[ChildLink]):
 
     def choose_interval_s(self, child: ChildLink, own_visits: list[Span]) -> float:
         """Return the time from the current appointment of `child` to its next."""
-        if child.miss_count:  # It may not have heard the last change.
+        if child.miss_count:  # The child may have missed the last change.
             return child.interval_s
         spans = self._list_spans(child.address, own_visits, child.due_s)
         return compute_interval_s(child.duration_s, spans, self._station.period_s, child.interval_s)
@@ -102,7 +102,7 @@ class ChildTable(AddressTable[ChildLink]):
         return min(appointments, default=(math.inf, 0))
 
     def get_frequency(self, address: int) -> int:
-        """Return -1 if it is unknown."""
+        """Return the home frequency of the child `address`, or -1 if it is unknown."""
         child = self.get_record(address)
         return child.frequency if child else -1
 

@@ -7,17 +7,17 @@ from ridgemesh.radio.link.queue import QueueEntry
 from ridgemesh.radio.wire.cell_headers import Pace
 
 _PROOF_TIMEOUT_S = 22.0
-_PROOF_TIMEOUT_PERIOD_COUNT = 0.5  # And one for each relay, since a packet waits up to a period there.
+_PROOF_TIMEOUT_PERIOD_COUNT = 0.5  # Plus one period per relay on the path.
 _EMERGENCY_PROOF_TIMEOUT_SHARE = 0.6
 _RETRY_TIMEOUT_S = 180.0
 _ANSWER_WINDOW_SHARE = 0.3  # Cells carry more than three times the load of contention.
 
 
 class CellCongestionControl(CongestionControl):
-    """While `is_in_cell`, slots and polls decide when a packet leaves, so the link layer delays none."""
+    """While `is_in_cell`, slots and polls schedule each packet, so the link layer adds no delay."""
 
     is_in_cell = False
-    pace = Pace(15.0)  # Of a handheld's cell.
+    pace = Pace(15.0)  # The pace of a handheld's cell.
 
     @property
     def retry_timeout_s(self) -> float:

@@ -1,7 +1,7 @@
-"""How long a handheld's packets can wait for a grant, so that a backlog makes few messages late.
+"""The deadlines of a handheld's packets, which minimize the number of late messages in a backlog.
 
 A cell that serves a backlog in order of age makes all its messages late. So packets that can still be proven
-in time go first, by deadline, and the *overdue* ones use the time that remains.
+in time go first, by deadline, and the *overdue* ones use the remaining time.
 """
 
 from typing import NamedTuple
@@ -31,7 +31,7 @@ class Deadline(NamedTuple):
 
 
 def get_grace_s(request_bytes: int) -> float:
-    """Return the time from a request's deadline until it is overdue. A long one has later messages too."""
+    """Return the time from a request's deadline until it is overdue. A large one includes newer messages."""
     return _GRACE_S * (request_bytes > _SINGLE_BYTES_MAX)
 
 

@@ -1,4 +1,4 @@
-"""What a handheld requests beyond the packets that it has, because more will arrive before the grant."""
+"""Estimates the bytes that a handheld requests in advance, for packets that will arrive before the grant."""
 
 import math
 
@@ -11,8 +11,8 @@ _GRANT_DELAY_S = 6.0  # Without a backlog.
 _EXPECTED_BYTES_MIN, _PADDING_BYTES_MIN, _PADDING_BYTES_MAX = 12, 18, 100
 # From this many expected messages on, the unused grants of standing requests cost less than random access.
 _STANDING_COUNT_MIN = 0.65
-_STANDING_COUNT = 1.3  # The grant is due when this many are expected,
-_STANDING_MARGIN_S = 40.0  # but at least this long before the first one can be overdue.
+_STANDING_COUNT = 1.3  # The grant is due when this many messages are expected.
+_STANDING_MARGIN_S = 40.0  # It is due at least this long before the first can be overdue.
 
 
 class DemandEstimator:
@@ -37,7 +37,7 @@ class DemandEstimator:
         return min(max(expected_bytes, _PADDING_BYTES_MIN), _PADDING_BYTES_MAX)
 
     def compute_standing_slack_s(self, wait_max_s: float) -> float:
-        """A frequent sender has its next message sooner."""
+        """Return the slack of a standing request, which is shorter at a higher message rate."""
         return STANDING_LEAD_S + min(
             max(wait_max_s - _STANDING_MARGIN_S, 0), _STANDING_COUNT / max(self._rate_per_s, 1e-3)
         )

@@ -1,7 +1,7 @@
-"""A relay's work on other frequencies after its cell has opened, between two windows.
+"""A relay's announcements and scans on other frequencies, between two windows of its cell.
 
-It tells the nodes that missed the start where its cell is, and listens for handhelds that cannot retune and
-for the neighbors that a short time in contention has not shown.
+It announces its cell to nodes that missed the start, and listens for handhelds that cannot retune and for
+neighbors that it has not measured in contention.
 """
 
 import math
@@ -28,7 +28,7 @@ class Discovery:
         self._announcement_s = self._interval_s = self._scan_s = math.inf
         self._listening_due_s = math.inf
         self.listening_end_s = self._requested_s = -math.inf
-        self._scan_count = 0  # Of those that remain.
+        self._scan_count = 0  # The scans that remain.
         self._scan_index = self._frequency_mask = 0
 
     def start_announcements(self, now_s: float) -> None:
@@ -53,7 +53,7 @@ class Discovery:
             self._schedule_scan(interval_s, now_s)
 
     def _schedule_scan(self, interval_s: float, now_s: float) -> None:
-        """Neighbors that scan at the same time do not hear each other."""
+        """Randomize the scan time, because neighbors that scan simultaneously do not hear each other."""
         self._scan_s = now_s + self._station.context.draw_delay_s(0.5 * interval_s, 1.5 * interval_s)
 
     def record_frequency_request(self, now_s: float) -> None:

@@ -1,4 +1,4 @@
-"""Sends a copy of each emergency to the next relay at once, on the home frequency of that relay.
+"""Sends a copy of each emergency to the next relay immediately, on the home frequency of that relay.
 
 Such a copy gets no acknowledgement and may collide, so the packet stays queued for the next visit.
 """
@@ -8,7 +8,7 @@ from ridgemesh.radio.access.cells.station import Station
 from ridgemesh.radio.link.queue import EntryState, QueueEntry, compute_age_s, create_stamp
 from ridgemesh.radio.wire.cell_headers import UnsolicitedHeader
 
-_COPY_COUNT = 4  # With the attempts in visits.
+_COPY_COUNT = 4  # Including the attempts in visits.
 _COPY_INTERVAL_S = 2.0
 _COPY_BYTES_MAX = 140
 _PERIOD_MAX_S = 14.0  # In a busier tree, most copies collide, and destroy other frames.

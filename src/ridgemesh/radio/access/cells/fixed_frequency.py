@@ -43,7 +43,7 @@ class FixedFrequencyAccess(ContentionAccess):
             self._observe_scheduled_frame(frame, now_s)
 
     def _observe_scheduled_frame(self, frame: Frame, now_s: float) -> None:
-        """While it has a cell, it answers only that, so that no other relay leaves its frequency."""
+        """While in a cell, answer only its relay, so that no other relay changes its frequency."""
         header, is_parent = frame.header, frame.sender == self._router.parent
         if isinstance(header, CellHeader) and is_parent:
             self._cell_heard_s = now_s

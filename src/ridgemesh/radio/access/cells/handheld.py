@@ -21,18 +21,18 @@ from ridgemesh.radio.link.queue import EntryState
 from ridgemesh.radio.wire.cell_headers import CellAnnouncement, CellHeader, PollHeader
 from ridgemesh.radio.wire.frame import Frame
 
-# A handheld changes its cell for these gains in cost.
+# The cost reductions that justify a change of cell.
 _NEW_MESSAGE_HYSTERESIS = 0.33  # The message also serves as its update.
 _IDLE_HYSTERESIS = 1.4
-_BUSY_HYSTERESIS = 2.1  # It sends its unproven messages again.
+_BUSY_HYSTERESIS = 2.1  # A change makes it resend its unproven messages.
 _IDLE_PRICE_WEIGHT = 0.4  # A move that needs an update or repeats messages adds to the load.
 _STEADY_PRICE_MAX, _HYSTERESIS_PER_PRICE = 2.0, 0.25  # A higher price also varies more.
 _CONFIRMED_HYSTERESIS_SHARE = 0.7  # The gain that must remain with the new cell's current price.
-_FAILURE_COST = 0.5  # For each unacknowledged frame in a row, after the first `_FREE_FAILURE_COUNT`.
+_FAILURE_COST = 0.5  # Per consecutive unacknowledged frame, after the first `_FREE_FAILURE_COUNT`.
 _FREE_FAILURE_COUNT = 2
-_SCAN_SHARE = 0.25  # Of the windows in which it has no slot.
+_SCAN_SHARE = 0.25  # The share of windows without an own slot that are used for scans.
 _WEAK_SCAN_SHARE = 0.9
-_WEAK_COST = 0.8  # Of the link, with its missed frames.
+_WEAK_COST = 0.8  # A link with a higher cost, including missed frames, is weak.
 _SCAN_MIN_S = 1.0
 _CELL_TIMEOUT_MIN_S, _CELL_TIMEOUT_PERIOD_COUNT = 30.0, 2.2
 _LOSS_MISS_COUNT = 4
@@ -119,7 +119,7 @@ class HandheldCellAccess(SwitchingAccess):
         self._modem.change_frequency(cell.frequency, now_s)
 
     def _restart_timeout(self, now_s: float) -> None:
-        """The busier a cell is, the rarer are its frames."""
+        """Restart the cell's timeout, which grows with the load, because a busy cell sends fewer frames."""
         period_s, wait_s = self._congestion.pace
         self._timeout_s = now_s + max(_CELL_TIMEOUT_PERIOD_COUNT * period_s + wait_s / 2, _CELL_TIMEOUT_MIN_S)
 

@@ -1,4 +1,4 @@
-"""What a relay measures of its own load, and the prices that follow from it."""
+"""A relay's measurements of its own load, and the prices derived from them."""
 
 import math
 from array import array
@@ -12,18 +12,18 @@ from ridgemesh.radio.wire.cell_headers import SlotAccess
 
 _MEMORY_S = 400.0
 _WAIT_MEMORY_S = 40.0
-# Utilization cannot exceed 1, so a lasting backlog adds to it in prices. A quick price would cause herding.
+# Utilization cannot exceed 1, so prices add a sustained backlog to it. Smoothing prevents oscillation.
 _PRICED_WAIT_MEMORY_S = 150.0
 _UTILIZATION_PER_WAIT_S = 0.0035
 _REFERENCE_PERIOD_S = 15.0  # The utilization counts the overheads as if the tree had this period.
 _ACCESS_MEMORY_S = 150.0
-# Random access is due these slots: for each second, and for each decoded slot.
+# The demand for random access slots, per second and per decoded slot.
 _SLOTS_PER_S = 0.15
 _SLOTS_PER_ACCESS = 2.4
 _SLOTS_PER_S_PER_LEVEL = 0.12
 # The longer requests wait, the more of the time goes to grants instead.
 _SLOT_FACTOR_MAX, _SLOT_FACTOR_MIN, _SLOT_FACTOR_PER_WAIT_S = 1.2, 0.7, 0.009
-# A collision looks like an empty slot, and the more there are, the fewer retries arrive to show them.
+# A collision is indistinguishable from an empty slot, so the level is inferred from the retries received.
 _LEVEL_CHANGES = {SlotAccess.FIRST_ATTEMPT: -0.12, SlotAccess.RETRY: 0.14, SlotAccess.LATE_RETRY: 0.5}
 _PRICE_PER_LEVEL = 0.5
 _CONGESTION_DECAY_PER_S = 0.007
@@ -48,9 +48,9 @@ def get_planner_settings(parameters: RadioParameters) -> PlannerSettings:
 
 
 class CellLoad:
-    """`activity_s` sums the time of each `Activity`. `parent_price` is that of the last poll.
+    """`activity_s` sums the time of each `Activity`. `parent_price` is the price in the last poll.
 
-    `wait_s` is the mean time for which a backlog has lately delayed the cell's handhelds.
+    `wait_s` is the recent mean queueing delay of the cell's handhelds.
     """
 
     def __init__(self, parameters: RadioParameters) -> None:
@@ -85,7 +85,7 @@ class CellLoad:
         return compute_needed_period_s(self.utilization, self.wait_s)
 
     def compute_cell_price(self, now_s: float) -> float:
-        """Collisions count as no work, so the congestion level has a price of its own."""
+        """Collisions do not count toward the utilization, so the congestion level is priced separately."""
         level_price = _PRICE_PER_LEVEL * max(self.get_congestion_level(now_s) - 1, 0)
         return self._path_cost + self._compute_price(is_from_cell=True) + level_price
 
@@ -108,7 +108,7 @@ class CellLoad:
         self.record_work(payload_s + (duration_s - payload_s) * period_s / _REFERENCE_PERIOD_S, now_s)
 
     def record_wait(self, wait_s: float, now_s: float) -> None:
-        """`wait_s` is the age of the oldest request or packet for which the last window had no room."""
+        """`wait_s` is the age of the oldest request or packet that did not fit the last window."""
         elapsed_s, self._wait_updated_s = now_s - self._wait_updated_s, now_s
         self.wait_s -= math.expm1(-elapsed_s / _WAIT_MEMORY_S) * (wait_s - self.wait_s)
         self._priced_wait_s -= math.expm1(-elapsed_s / _PRICED_WAIT_MEMORY_S) * (wait_s - self._priced_wait_s)

@@ -1,4 +1,4 @@
-"""The modem as both access modes use it: its frequency, its access settings, and when it is free."""
+"""The modem state that both access modes share: its frequency, its access settings, and when it is free."""
 
 import math
 from collections.abc import Mapping
@@ -16,13 +16,12 @@ class TunedModem:
         self._port = port
         self._parameters = parameters
         self.frequency = 0
-        self.free_s = -math.inf  # From then on, a frame starts at once. READY brings it forward.
+        self.free_s = -math.inf  # When a frame can start without delay. READY makes it earlier.
         self.is_transmitting = False
-        self.skips_access_delay = (
-            False  # For the frames of contention, so that their duration can be measured.
-        )
-        self.airtime_s = 0.0  # Of the frames that contention has not counted.
-        self._retune_s = 0.0  # Follows the frame that is in the modem.
+        # Set for contention frames, so that their duration can be measured.
+        self.skips_access_delay = False
+        self.airtime_s = 0.0  # The airtime that contention has not counted.
+        self._retune_s = 0.0  # The retune time after the frame in the modem.
         self._contention_settings = self._settings = 0, 0.0, False
 
     @property

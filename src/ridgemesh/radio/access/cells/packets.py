@@ -1,4 +1,4 @@
-"""The order in which queued packets get the room of a frame, and the room that their answers need."""
+"""The priority of queued packets for a frame, and the grant sizes that their answers need."""
 
 from typing import NamedTuple
 
@@ -10,7 +10,7 @@ from ridgemesh.radio.link.queue import QueueEntry, compute_age_s
 from ridgemesh.radio.traffic import is_lookup_part
 from ridgemesh.radio.wire.frame import Hop, encode_hop
 
-# An answer counts as this much older, and so does a packet whose exchange crosses the radio four times.
+# The age bonus of an answer, and of a packet whose exchange crosses the radio four times.
 _PRIORITY_S = 17.0
 _PLAN_PRIORITY_S = 300.0
 _MEMBER_KINDS = PacketKind.MESSAGE, PacketKind.PROOF
@@ -39,7 +39,7 @@ def create_candidate(context: RadioContext, link: LinkLayer, entry: QueueEntry, 
     )
     age_s = compute_age_s(entry.queued_stamp, now_s)
     age_s += _PRIORITY_S * ((entry.kind in ANSWER_KINDS) + has_long_path)
-    if get_whole_kind(hop.packet) == PacketKind.PLAN:  # It may end the overload that would delay it.
+    if get_whole_kind(hop.packet) == PacketKind.PLAN:  # A plan may end the overload that would delay it.
         age_s += _PLAN_PRIORITY_S
     size_bytes = len(encode_hop(hop, context.own_address, is_handheld(context.own_address), True))
     return Candidate((not entry.is_emergency, -age_s), entry, hop, size_bytes)

@@ -1,6 +1,6 @@
-"""How long a tree's period is, and where each appointment lies in it.
+"""The length of a tree's period, and the offset of each appointment in it.
 
-Each visit and window has a fixed cost, so a long period carries more, and a short one is quicker.
+Each visit and window has a fixed cost, so a long period has more capacity, and a short one less latency.
 journal/cell-scheduler.md has the measurements.
 """
 
@@ -13,22 +13,22 @@ Span = tuple[float, float]  # The start and the duration of a visit.
 _PERIOD_MIN_S, _PERIOD_MAX_S = 12.0, 18.0
 _LOW_UTILIZATION, _HIGH_UTILIZATION = 0.6, 0.95
 _PERIOD_PER_WAIT = 0.25
-_RISE_RATE, _FALL_RATE = 0.06, 0.03  # In seconds of the period for each second.
+_RISE_RATE, _FALL_RATE = 0.06, 0.03  # In seconds of period per second.
 _SPREAD = 0.07  # Unequal periods keep two trees from colliding in every period.
 _GOLDEN_RATIO = 1.618
 
-_GAP_MIN_S = 3.5  # A shorter gap between two visits has no room for a useful window.
+_GAP_MIN_S = 3.5  # A shorter gap between two visits cannot fit a useful window.
 _PACKED_GAP_S = 0.2
 _SHIFT_GAIN = 0.6
 _SHIFT_MAX_S = 0.7
-_CHANGE_MAX_S = 2.0  # A child that misses the change still meets its parent.
+_CHANGE_MAX_S = 2.0  # A child that misses this change still overlaps with its poll.
 
 _FIRST_DEADLINE_S, _FIRST_DEADLINE_SHARE = 3.5, 0.2
 _LAST_DEADLINE_SHARE = 0.65
 
 
 def compute_needed_period_s(utilization: float, wait_s: float) -> float:
-    """`wait_s` is the current delay by a backlog."""
+    """`wait_s` is the current queueing delay."""
     share = max(utilization - _LOW_UTILIZATION, 0) / (_HIGH_UTILIZATION - _LOW_UTILIZATION)
     period_s = _PERIOD_MIN_S + share * (_PERIOD_MAX_S - _PERIOD_MIN_S) + _PERIOD_PER_WAIT * wait_s
     return min(period_s, _PERIOD_MAX_S)

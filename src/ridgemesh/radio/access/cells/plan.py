@@ -39,9 +39,9 @@ class RelayPlan(NamedTuple):
     parent_frequency: int = 0
     appointment: Appointment | None = None  # At `parent`.
     children: tuple[Appointment, ...] = ()  # In the order in which they follow the relay's own visit.
-    backup_parent: int = 0  # Or 0. It is not below this relay, and it holds no appointment for it.
+    backup_parent: int = 0  # 0 if none. It is not a descendant, and has no appointment for this relay.
     backup_frequency: int = 0
-    root: int = 0  # The gateway of the tree, which names itself.
+    root: int = 0  # The tree's gateway. A root has its own address here.
     depth: int = 0  # Links to the root.
     path_cost: float = 0.0  # The part of the cell's price that does not depend on the load.
     utilization: float = 0.0  # Expected share of time in visits, polls and cell payload.

@@ -1,4 +1,4 @@
-"""The parent's side of a visit: it polls a child until neither has a backlog or the time is up."""
+"""The parent's side of a visit: it polls a child until neither has a backlog or the deadline passes."""
 
 import math
 
@@ -31,7 +31,7 @@ _TIMEOUT_GAIN = 1 / 32
 # Responses are confirmed on a link with this share of timeouts, and while no relay needs a longer period.
 _LOSSY_TIMEOUT_SHARE = 0.25
 _SPARE_PERIOD_MAX_S = 14.0
-_ANSWER_DELAY_S = 0.6  # With spare time or an emergency, a root's confirmation waits for the answers.
+_ANSWER_DELAY_S = 0.6  # With spare time or an emergency, a root delays its confirmation for the answers.
 _REPEATED_BYTES_MAX = 60  # A longer payload waits until a response shows that it was lost.
 _GRANT_BYTES_MIN = 136  # The longest packet.
 _GRANT_GAIN = 2.2  # Times the mean response. The grant sets the timeout, so a larger one wastes time.
@@ -41,7 +41,7 @@ _FULL_GRANT_BYTES = 60
 _SHRINK_FACTOR = 0.6
 _GROWTH_BYTES = 80
 _LIMIT_BYTES_MIN = _GRANT_BYTES_MIN
-_DELAY_MAX_S = 1.4  # Of the next child, by a further poll.
+_DELAY_MAX_S = 1.4  # The most that a further poll may delay the next child.
 _DEADLINE_MARGIN_S = 0.05
 _OVERRUN_S = 1.5  # A response may end this long after the child's deadline.
 _CONTINUATION_MARGIN_S = 0.5
@@ -61,16 +61,16 @@ def split_entries(
 
 
 class Poller:
-    """`child` is the one that is being polled, or 0."""
+    """`child` is the short address being polled, or 0."""
 
     def __init__(self, station: Station, children: ChildTable) -> None:
         self._station, self._children = station, children
         self.child = self._poll_bytes = self._poll_count = self._failure_count = 0
         self.timer_s = math.inf
-        self._started_s = self._interval_s = self._payload_s = 0.0  # Of the visit.
+        self._started_s = self._interval_s = self._payload_s = 0.0  # All three describe the visit.
         self._poll_end_s = self._response_timeout_s = 0.0
-        self._long_response_s = 0.0  # A response of this duration has probably left packets behind.
-        self._omitted_bytes = 0  # Of the packets for which the last poll had no room.
+        self._long_response_s = 0.0  # A response of this duration probably implies a backlog.
+        self._omitted_bytes = 0  # The bytes that did not fit the last poll.
         self._has_sent_update = False  # Since the last poll.
         self._has_spare_time = False
         self._is_poll_due = self._awaits_response = False
@@ -88,7 +88,7 @@ class Poller:
         return self._poll_end_s > self._probe_end_s + _PROBE_MARGIN_S
 
     def start_exchange(self, child: ChildLink, interval_s: float, now_s: float) -> None:
-        """The polls state `interval_s`."""
+        """Start polling `child`, with `interval_s` as the time to its next appointment."""
         load = self._station.load
         self.child, self._started_s, self.timer_s, self._interval_s = child.address, now_s, now_s, interval_s
         self._payload_s = self._poll_count = self._failure_count = 0
@@ -110,7 +110,10 @@ class Poller:
         return data
 
     def _send_probe(self, child: ChildLink, header: PollHeader, now_s: float) -> bytes:
-        """Carrier sense holds it until the end of a response, when the modem's latency would pass unused."""
+        """Send the probe.
+
+        Carrier sense defers it to the end of a response, which hides the modem's latency.
+        """
         station, timing = self._station, self._station.timing
         header = header._replace(lateness_s=max(now_s - child.due_s, 0))
         data = station.seal_frame(header, (), None, now_s)
@@ -200,7 +203,7 @@ class Poller:
             candidates, min(free_bytes - measure_beacon_bytes(beacon), child.limit_bytes)
         )
         payload_bytes = measure_beacon_bytes(beacon) + measure_bytes(selected)
-        # Packets without a report may have been lost, and must not wait for the next visit then.
+        # Unacknowledged packets may be lost. They count as backlog, to avoid a wait for the next visit.
         self._omitted_bytes = measure_bytes(omitted)
         self._has_backlog = bool(omitted or station.list_sent_entries(child.address))
         grant_bytes = self._plan_poll(child, payload_bytes, station.is_full(entries), departure_s, now_s)
@@ -316,7 +319,7 @@ class Poller:
                 self.timer_s = now_s + max(timing.latency_max_s - timing.get_airtime_s(POLL_HEADER_BYTES), 0)
 
     def receive_response(self, frame: Frame, header: ResponseHeader, frame_bytes: int, now_s: float) -> None:
-        """A late response still delivers its packets, but only that to the last poll advances an exchange."""
+        """A late response delivers its packets, but only the last poll's response advances an exchange."""
         station, child = self._station, self._children.get_record(frame.sender)
         assert child is not None
         age = (child.sequence - header.sequence) % POLL_SEQUENCE_MODULUS

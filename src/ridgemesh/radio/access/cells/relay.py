@@ -33,7 +33,7 @@ _FIRST_ANNOUNCEMENT_DELAY_MAX_S = 1.5  # All neighbors of a relay hear its annou
 _LATE_START_MAX_S = 20.0  # Later, the parent has stopped its polls, so a relay must join.
 _RETUNE_NOTICE_S = 20.0  # For the handhelds, even if the share comes late.
 _PLAN_CHECK_INTERVAL_S = 5.0  # The mesh time jumps when a relay that has just started learns it.
-_REJOIN_INTERVAL_S = 200.0  # While it has a plan, but an uplink only in contention.
+_REJOIN_INTERVAL_S = 200.0  # While the relay has a plan, but an uplink only in contention.
 _RESTART_DELAY_S = 60.0  # A root whose uplink has returned announces its cell for this long.
 _UPLINK_TIMEOUT_S = 40.0
 _UPLINK_MEMORY_S = 240.0  # After a cell's frame with an uplink, the searches do not back off for this long.
@@ -63,7 +63,7 @@ class RelayCellAccess(SwitchingAccess):
         self._rejoin_s = now_s
         self._restart_s = self._uplink_timeout_s = math.inf
         self._frame_end_s = self._earliest_change_s = self._uplink_heard_s = -math.inf
-        self._received_s = math.inf  # Of the last scheduled frame.
+        self._received_s = math.inf  # The time of the last scheduled frame.
         self.is_deaf = False
         self._heard_frequency_mask = 0  # Bit i is set if another relay has stated home frequency i.
         self._untimely_frame_count = 0  # -1 once a frame has ended on time.
@@ -74,7 +74,7 @@ class RelayCellAccess(SwitchingAccess):
 
     @property
     def is_displaced(self) -> bool:
-        """Whether it has joined another cell than that of its planned parent."""
+        """Whether the relay has a different parent than its plan specifies."""
         plan = self._get_due_plan()
         return self.is_in_cell and plan is not None and self._schedule.visitor.parent not in (0, plan.parent)
 
@@ -103,7 +103,7 @@ class RelayCellAccess(SwitchingAccess):
         return data
 
     def needs_first_frequency(self, now_s: float) -> bool:
-        """Return whether a handheld that cannot leave frequency 0 has lately asked for this relay."""
+        """Return whether a handheld that cannot leave frequency 0 has recently requested this relay."""
         return self._schedule.discovery.needs_first_frequency(now_s)
 
     def receive_bytes(self, data: bytes, margin_db: float | None, now_s: float) -> Frame | None:
@@ -232,7 +232,7 @@ class RelayCellAccess(SwitchingAccess):
         self._schedule.apply_plan(plan, origin_s, now_s)
 
     def _set_parent(self, parent: int, now_s: float) -> None:
-        """No neighbor has the relay's own address, so with that, routing chooses no parent."""
+        """A `parent` of 0 pins the relay's own address, which matches no neighbor and selects no parent."""
         self._parts.router.set_preferred_parent(parent or self._parts.context.own_address, now_s)
         self._station.router.set_move_planned(False)
         self._parts.link.update_timers(now_s)
@@ -262,7 +262,7 @@ class RelayCellAccess(SwitchingAccess):
             self.schedule_start(_RESTART_DELAY_S * was_in_contention, now_s)
 
     def _can_answer(self, neighbor: int) -> bool:
-        """Another relay that it hears at home may be a guest, but one that it hears on a visit is not."""
+        """A relay heard on the home frequency can be answered, but one overheard during a visit cannot."""
         return self._schedule.is_linked(neighbor) or not self._schedule.visitor.is_visiting
 
     def _list_likely_frequencies(self, now_s: float) -> list[int]:
@@ -347,9 +347,9 @@ class RelayCellAccess(SwitchingAccess):
         return None
 
     def _check_receiver(self, now_s: float) -> None:
-        """A root that cannot receive would otherwise be the cheapest cell, since it has no load.
+        """Detect a failed receiver, which would otherwise leave a root unloaded, and so the cheapest cell.
 
-        Scans tell it from an idle one, which hears other cells.
+        Scans distinguish it from an idle root, which hears other cells.
         """
         is_silent = now_s > self._received_s + _SILENCE_S
         self.is_deaf = is_silent and self._station.router.neighbors.receives_nothing(now_s)
@@ -410,7 +410,7 @@ class RelayCellAccess(SwitchingAccess):
             return True
         if self._mode is AccessMode.CONTENTION:
             return frame.sender == router.parent and self._change_due_s == math.inf
-        if router.tree.find_path(frame.sender):  # A relay below this one has not noticed the loss yet.
+        if router.tree.find_path(frame.sender):  # A descendant that has not detected the loss yet.
             return False
         is_selective = now_s < self._search_start_s + _SELECTIVE_SEARCH_S
         is_good = (margin_db is None or margin_db >= _JOIN_MARGIN_DB) and header.price <= _JOIN_PRICE_MAX

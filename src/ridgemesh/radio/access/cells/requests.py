@@ -13,7 +13,7 @@ from ridgemesh.radio.wire.frame import Frame
 _REQUEST_COUNT = 40
 _GRANT_ATTEMPT_COUNT_MAX, _BUSY_ATTEMPT_COUNT_MAX = 7, 4
 # After this many unused grants, or one fewer for a long grant, the handheld may have left. In a busy cell,
-# further grants have only the room to repeat the request.
+# further grants only fit a repeated request.
 _FULL_ATTEMPT_COUNT, _LONG_GRANT_BYTES = 3, 70
 _OVERDUE_SLACK_S, _OVERDUE_WAIT_S = 350.0, 30.0
 _NO_ACK = -1
@@ -39,7 +39,7 @@ class GrantRequest(NamedTuple):
         return self.ack_prefix != _NO_ACK
 
     def measure_age_s(self, now_s: float) -> float:
-        """It is negative until a standing request is due."""
+        """Return the age, which is negative until a standing request is due."""
         return compute_age_s(self.queued_stamp, now_s + SLACK_MAX_S) - SLACK_MAX_S
 
     def is_overdue(self, now_s: float) -> bool:
@@ -61,7 +61,10 @@ class RequestQueue(AddressTable[GrantRequest]):
         return sorted(self, key=lambda request: request.measure_slack_s(now_s))
 
     def measure_wait_s(self, now_s: float) -> float:
-        """Return how long the oldest request has waited for its first grant. Overdue ones count little."""
+        """Return the longest wait for a first grant.
+
+        An overdue request counts as at most `_OVERDUE_WAIT_S`.
+        """
         waits_s = (
             min(request.measure_age_s(now_s), _OVERDUE_WAIT_S if request.is_overdue(now_s) else math.inf)
             for request in self
@@ -70,7 +73,7 @@ class RequestQueue(AddressTable[GrantRequest]):
         return max([0.0, *waits_s])
 
     def record_grants(self, granted: set[int], is_busy: bool, now_s: float) -> list[bytes]:
-        """Count an attempt for each of `granted`. Return the acknowledgements that the others are owed."""
+        """Count an attempt for each of `granted`. Return the acknowledgements due to the other handhelds."""
         requests = self.list_requests(now_s)
         self.clear()
         for request in requests:

@@ -1,4 +1,4 @@
-"""A relay in cells: whether it visits its parent, serves its cell or polls a child next."""
+"""A relay's scheduler in cells: it selects the next visit to its parent, cell frame or poll of a child."""
 
 import math
 
@@ -29,7 +29,7 @@ _STARVED_S = 20.0  # After this long without a cell frame, or with a backlog, th
 _FORCED_WINDOW_S = 3.6
 _LINK_LIFETIME_S = 90.0  # After a longer interruption, a plan replaces all appointments.
 _EARLY_COPY_S = 1.5  # An early copy must not delay a visit.
-_AVAILABLE_MAX_S = 11.0  # Of one cell frame with its grants.
+_AVAILABLE_MAX_S = 11.0  # The maximum duration of one cell frame with its grants.
 # A relay without an appointment here uses contention on this frequency, and answers within these times.
 _GUEST_FRAME_BYTES = 140
 _GUEST_ANSWER_S = 1.5
@@ -49,7 +49,7 @@ class RelaySchedule:
         self._announcement: CellAnnouncement | None = None  # It precedes the next cell frame.
         self._announced_s = 0.0
         self._idle_end_s = self._long_window_s = self._unscheduled_s = self._period_updated_s = -math.inf
-        self._urgent_window_s = self._exchange_s = -math.inf  # When each has last started.
+        self._urgent_window_s = self._exchange_s = -math.inf  # The last start time of each.
         self.cell_overhead_s = station.timing.get_airtime_s(CELL_HEADER_BYTES) + station.timing.latency_max_s
 
     def apply_plan(self, plan: RelayPlan, origin_s: float, now_s: float) -> None:
@@ -153,7 +153,7 @@ class RelaySchedule:
             limit_s = now_s + _FORCED_WINDOW_S
         limit_s = min(limit_s, departure_s, now_s + _AVAILABLE_MAX_S)
         is_aligned = False
-        if self._is_aligned and not child:  # Polls for an orphan would disturb the grid anyway.
+        if self._is_aligned and not child:  # Polls for an absent child would disturb the grid anyway.
             start_s, end_s = find_step(station.timing, station.context.clock.get_mesh_time_s(now_s))
             is_aligned, limit_s = not start_s, min(limit_s, now_s + (start_s or end_s))
             # Only a backlog justifies a frame between two steps, which disturbs the other cells.

@@ -74,7 +74,7 @@ class CellTable:
         return cost + _MISS_COST * cell.get_miss_share(now_s) + _NO_UPLINK_COST * (not cell.has_uplink)
 
     def select_cell(self, current: int, hysteresis: float, now_s: float, price_weight: float = 1.0) -> int:
-        """Return the cheapest of `current` and the relays heard lately, or 0 if there is none."""
+        """Return the cheapest of `current` and the recently heard relays, or 0 if there is none."""
         costs = (
             (self.compute_cost(cell, now_s, price_weight) - hysteresis * (relay == current), relay)
             for relay, cell in self.cells.items()
@@ -96,6 +96,6 @@ class CellTable:
         return self._scan_index
 
     def list_known_frequencies(self, now_s: float) -> list[int]:
-        """Return the frequency of each relay that was heard lately, the cheapest first."""
+        """Return the frequency of each recently heard relay, the cheapest first."""
         cells = [cell for cell in self.cells.values() if now_s - cell.heard_s < 2 * _SCANNED_AGE_MAX_S]
         return [cell.frequency for cell in sorted(cells, key=lambda cell: self.compute_cost(cell, now_s))]

@@ -12,19 +12,22 @@ from ridgemesh.core.ports import RadioParameters
 from ridgemesh.radio.access.cells.selection import CellTable
 from ridgemesh.radio.context import RadioContext
 
-# For this long after a relay's frame, a handheld without a cell only searches, which it can do twice.
+# For this long after a relay's frame, which fits two searches, a handheld without a cell only searches.
 SEARCH_PRIORITY_S = 240.0
 
 # The packets in one frame. A visitor learns of a frame only at its end, so it must wait for the longest.
 VISITOR_FRAME_BYTES, PEER_FRAME_BYTES = 420, 160
 
-_ACCESS_DELAY_S = 0.35  # Of an answer, with its frame's header.
+_ACCESS_DELAY_S = 0.35  # The latency of a reply, including its frame header.
 _PROBE_BYTES, _PROBE_GAP_S = 28, 0.1
 _OFFER_WAIT_S = 5.0  # A visit without an upstream lasts this and a probe's duration after its last frame.
-_CELL_VISIT_MAX_S, _LAST_REQUEST_S = 16.0, 9.0  # From its start. Later, a visitor sends only receipts.
+_CELL_VISIT_MAX_S, _LAST_REQUEST_S = (
+    16.0,
+    9.0,
+)  # From the visit's start. After the second, it sends only receipts.
 _CELL_STAY_MIN_S = 3.0
 _WINDOW_REST_MIN_S = 2.3  # A visit without an answer then misses no cell frame.
-_WINDOW_TIMEOUT_S, _SENDING_TIMEOUT_S = 6.0, 16.0  # Of the wait for such a window.
+_WINDOW_TIMEOUT_S, _SENDING_TIMEOUT_S = 6.0, 16.0  # The maximum waits for such a window.
 _VISIT_MAX_S, _SEARCH_STEP_S = 70.0, 8.0  # Without a route.
 _CHOICE_LIFETIME_S = 900.0  # After the last visit. Until then, other handhelds may be waiting there.
 
@@ -38,11 +41,11 @@ class SideChannel:
     """During a visit, the handheld's other access is suspended."""
 
     def __init__(self, context: RadioContext, table: CellTable) -> None:
-        self.target_frequency: int | None = None  # Of the queued packet. None stands for all.
+        self.target_frequency: int | None = None  # For the queued packet. None means all frequencies.
         self.upstream_frequency: int | None = None
         self.upstream_cell_frequency: int | None = None
-        self.queued_s = -math.inf  # Of the oldest queued packet.
-        self.awaits_answer = False  # To any of the queued packets.
+        self.queued_s = -math.inf  # The enqueue time of the oldest packet.
+        self.awaits_answer = False  # Whether any queued packet expects a reply.
         self.start_s = self.end_s = self.ended_s = -math.inf
         self.is_visiting = False
         self.return_frequency = 0
@@ -62,7 +65,7 @@ class SideChannel:
         self.awaits_answer |= awaits_answer
 
     def get_frequency(self, is_in_cell: bool, now_s: float) -> int:
-        """Return where this handheld listens for other handhelds."""
+        """Return the frequency on which this handheld listens for other handhelds."""
         if not is_in_cell:
             return self.upstream_frequency or 0
         if now_s > self._choice_expiry_s:
@@ -79,7 +82,7 @@ class SideChannel:
 
     @property
     def earliest_start_s(self) -> float:
-        """Of a visit from a cell."""
+        """The earliest time at which a handheld in a cell may start a visit."""
         return max(self.ended_s + _CELL_STAY_MIN_S, self.queued_s)
 
     def get_start_in_cell_s(self, cell_frame_s: float, window_end_s: float, is_sending: bool) -> float:
@@ -106,7 +109,7 @@ class SideChannel:
         self.extend_visit(is_in_cell, now_s)
 
     def extend_visit(self, is_in_cell: bool, now_s: float) -> None:
-        """Note that a frame of an exchange has been sent or received."""
+        """Extend the visit after a frame of an exchange has been sent or received."""
         limit_s = self.start_s + (_CELL_VISIT_MAX_S if is_in_cell else _VISIT_MAX_S)
         wait_s = self._probe_wait_s if self.upstream_frequency is None else math.inf
         self.end_s = max(self.end_s, min(now_s + (self._answer_wait_s if is_in_cell else wait_s), limit_s))

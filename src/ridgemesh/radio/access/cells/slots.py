@@ -36,7 +36,7 @@ from ridgemesh.radio.wire.cell_headers import (
 from ridgemesh.radio.wire.frame import Frame
 
 _BLOCK_COUNT = 12
-# A retry precedes new attempts, until so many have failed that the relay may be decoding nothing.
+# A retry has priority over new attempts, until the failure count suggests that the relay decodes nothing.
 _LEVEL_PER_FAILURE = 0.4
 _FREE_FAILURE_COUNT = 5
 _OWN_LEVEL_MAX = 5.5
@@ -48,10 +48,10 @@ _BACKLOG_WAIT_S = 24.0
 _OVERLOAD_WAIT_S = 60.0  # Most requests then miss their deadlines.
 _GRANT_TIMEOUT_S = 50.0  # Plus a period, and twice the wait that the cell advertises.
 _OVERLOAD_GRANT_TIMEOUT_S = 600.0
-_ACK_TIMEOUT_S = 60.0  # The next cell frame nearly always settles a packet sooner.
+_ACK_TIMEOUT_S = 60.0  # The next cell frame nearly always acknowledges a packet sooner.
 _LATENESS_MAX_S = 0.03  # A host that wakes later leaves its slot unused.
 _EMERGENCY_BYTES_MAX = 70
-_EMERGENCY_COPY_COUNT = 3  # Of a request, in the slots of one window.
+_EMERGENCY_COPY_COUNT = 3  # Copies of a request, in the slots of one window.
 _GAP_DELAY_S = 0.09  # By then, the relay's next frame has started, and a modem senses it.
 _STANDING_EXCESS_BYTES = 20
 _MISS_COUNT_MAX = 8
@@ -95,7 +95,7 @@ class _SentFrame(NamedTuple):
 
 
 class SlotClient:
-    """One exists for each attachment to a cell. A frame is due at `slot_s`."""
+    """The state of one attachment to a cell. A frame is due at `slot_s`."""
 
     def __init__(
         self,
@@ -115,18 +115,18 @@ class SlotClient:
         )
         self.window = _Window(0, -math.inf, 1.0, 0, 0, 0.0)
         self.slot_s = math.inf
-        self._grant_bytes: int | None = None  # Of the slot at `slot_s`, unless that is for random access.
-        self._sent_frames: list[_SentFrame] = []  # Those that await feedback.
+        self._grant_bytes: int | None = None  # The size of the slot at `slot_s`, or None for random access.
+        self._sent_frames: list[_SentFrame] = []  # The frames that await feedback.
         self._may_contend = False  # In the current window.
-        self.failure_count = failure_count  # Of the frames since the last acknowledged one.
+        self.failure_count = failure_count  # The frames since the last acknowledged one.
         self._skip_count: int | None = None  # The slots that remain of a backoff.
-        self._request: SlotHeader | None = None  # One that the relay has yet to grant.
-        self._requested_s = -math.inf  # When the relay acknowledged that.
+        self._request: SlotHeader | None = None  # The request that the relay has yet to grant.
+        self._requested_s = -math.inf  # When the relay acknowledged `_request`.
         self._pace = Pace()
         self.wait_max_s = 0.0  # A message that has waited longer is overdue.
         self._demand = demand
         self.was_absent = False  # Since the last cell frame. Missed frames are then no sign of a weak link.
-        self._copy_count = 0  # Of an emergency's request, in the current window.
+        self._copy_count = 0  # The copies of an emergency's request in the current window.
         self._miss_mask = 0  # Bit i is set if the cell frame `window.sequence - 1 - i` was missed.
         self._received_s = self._missed_since_s = self._inquiry_since_s = math.inf
 
@@ -150,7 +150,7 @@ class SlotClient:
 
     @property
     def contention_due_s(self) -> float:
-        """When `select_slot` has work, which a new packet brings forward."""
+        """When `select_slot` is due. A new packet makes it earlier."""
         if not self._may_contend:
             return math.inf
         due_s = -math.inf if self._inquiry_since_s < math.inf else self._link.due_s
@@ -265,7 +265,10 @@ class SlotClient:
             self._skip_count = None
 
     def _compute_backoff_count(self, now_s: float) -> float:
-        """Return the slots over which attempts spread. A relay that decodes nothing has a low level."""
+        """Return the backoff window in slots.
+
+        The own failures count too, as a jammed relay has a low level.
+        """
         level_max = _LOSSY_LEVEL_MAX if self._miss_mask else _OWN_LEVEL_MAX
         own_level = min(self.failure_count - _FREE_FAILURE_COUNT, level_max)
         level = self.window.congestion_level
@@ -275,7 +278,7 @@ class SlotClient:
         return BACKOFF_SLOT_COUNT * math.exp2(max(level, own_level, 0))
 
     def _list_candidates(self, now_s: float) -> list[Candidate]:
-        """Every packet goes to the relay, which turns one for a teammate. Proofs precede messages."""
+        """Every packet goes through the relay, even one for a teammate. Proofs precede messages."""
         candidates = [
             create_candidate(self._context, self._link, entry._replace(next_hop=self.relay), now_s)
             for entry in self._link.list_sendable_entries(now_s)
@@ -286,7 +289,7 @@ class SlotClient:
             key=lambda item: (
                 item.rank[0],
                 item.entry.kind != PacketKind.PROOF,
-                # A bulk packet that is due has had its wait, and would otherwise never pass a backlog.
+                # A bulk packet that is due has already waited, and would otherwise starve behind a backlog.
                 self._compute_deadline(item, now_s).is_overdue and not item.entry.is_bulk,
                 item.entry,
             ),
@@ -347,7 +350,7 @@ class SlotClient:
             inquiry_age_s = min(math.ceil(now_s - self._inquiry_since_s) + 1, _INQUIRY_AGE_MAX_S)
         candidates = self._list_candidates(now_s)
         if not (is_granted or self._is_cell_busy) and candidates and candidates[0].entry.is_emergency:
-            # It takes further slots, because a grant would come only with the next cell frame.
+            # Use further slots, because a grant would come only with the next cell frame.
             free_bytes = (
                 self._timing.find_frame_bytes(self.window.end_s - GUARD_S - now_s) - SLOT_HEADER_BYTES
             )

@@ -1,4 +1,4 @@
-"""What a relay's three activities share: its cell, its polls, and its visits."""
+"""The state shared by a relay's three activities: its cell, its polls, and its visits."""
 
 import math
 from collections.abc import Sequence
@@ -21,7 +21,7 @@ from ridgemesh.radio.wire.routing_items import Beacon, encode_beacon
 _RELAY_BACKLOG_BYTES_MAX = 1100
 _FULL_QUEUE_SHARE = 0.42  # In both directions. The link layer refuses upward packets at half.
 _BEACON_ITEM_BYTES = 2
-_RETENTION_S = 180.0  # By then, its sender repeats it.
+_RETENTION_S = 180.0  # By then, the sender has retried.
 
 
 def measure_beacon_bytes(beacon: Beacon | None) -> int:
@@ -37,8 +37,8 @@ class Station:
         self.timing = SlotTiming(parts.context.parameters)
         self.updates = UpdateOutbox(parts.context, parts.transceiver)
         self.load = CellLoad(parts.context.parameters)
-        self.period_s = 1.0  # A root sets it. Another relay takes it from each poll.
-        self.quota_bytes = math.inf  # Of the upward backlog, while the parent does not take all of it.
+        self.period_s = 1.0  # Set by the root. Any other relay copies it from each poll.
+        self.quota_bytes = math.inf  # Limits the upward backlog while the parent does not accept all of it.
 
     def list_candidates(self, entries: list[QueueEntry], now_s: float) -> list[Candidate]:
         return sorted(create_candidate(self.context, self.link, entry, now_s) for entry in entries)
@@ -49,8 +49,9 @@ class Station:
     def retain_messages(self, entries: list[QueueEntry], now_s: float) -> list[QueueEntry]:
         """Return those of the downward `entries` that need not stay queued after their last attempt.
 
-        A handheld hears only one cell, so one that moves misses what is on its way to the previous cell.
-        A root therefore retains each message until a proof passes, and routing redirects it after a move.
+        A handheld hears only one cell, so after a move it misses the packets in transit to the previous cell.
+        A root therefore retains each message until it forwards a proof, and routing redirects it after a
+        move.
         """
         messages = [e for e in entries if e.kind == PacketKind.MESSAGE and self.router.has_own_uplink]
         for entry in messages:
@@ -60,7 +61,7 @@ class Station:
         return [entry for entry in entries if entry not in messages]
 
     def accept_hops(self, frame: Frame, now_s: float) -> bool:
-        """Take the upward packets of `frame`, and return whether all found room."""
+        """Queue the upward packets of `frame`, and return whether all were accepted."""
         for hop in frame.hops if self.router.has_own_uplink else ():
             if hop.packet.kind is PacketKind.PROOF:
                 entries = self.link.list_entries(EntryState.RETAINED)

@@ -17,7 +17,7 @@ _NEARBY_KEY = NEARBY_ADDRESS.to_bytes(2)
 class BroadcastSweep:
     """Sends the waiting broadcasts on each frequency in turn, and then returns to the first.
 
-    With `is_for_custody`, it takes custody's packets instead. Custody repeats them, so they get one pass.
+    With `is_for_custody`, it sends custody packets instead, in one pass, because custody retries them.
     """
 
     def __init__(self, parts: RadioParts, modem: TunedModem, is_for_custody: bool = False) -> None:

@@ -40,7 +40,7 @@ _SEARCH_INTERVAL_GROWTH = 4
 _SILENT_INTERVAL_COUNT = 2.2  # Of the intervals that a parent in contention advertises.
 _MISS_COUNT_MAX = 4
 _FIRST_SEARCH_DELAY_S = 12.0, 16.0  # After a boot, if nobody contends on frequency 0.
-_JOIN_S = 180.0  # After its boot, a node that hears a relay on frequency 0 waits there for a route.
+_JOIN_S = 180.0  # After its boot, a node that hears a relay on frequency 0 waits this long for a route.
 
 
 def supports_cells(parameters: RadioParameters) -> bool:
@@ -68,8 +68,8 @@ def order_frequencies(likely_frequencies: list[int], all_frequencies: list[int])
 class AccessMode(Enum):
     CONTENTION = "contention"  # On frequency 0.
     CELL = "cell"
-    SEARCH = "search"  # It listens on one frequency after another.
-    SOLICITATION = "solicitation"  # It asks a cell that the search has found for the mesh time.
+    SEARCH = "search"  # The node listens on each frequency in turn.
+    SOLICITATION = "solicitation"  # The node requests the mesh time from a cell that it has found.
 
 
 _CONTENDING_MODES = AccessMode.CONTENTION, AccessMode.SOLICITATION
@@ -151,7 +151,10 @@ class SwitchingAccess(ABC):
             self._schedule_search(now_s)
 
     def _awaits_route(self, now_s: float) -> bool:
-        """Neighbors without an uplink expect one if they have just booted. Older ones have lost a cell."""
+        """Return whether to stay in contention.
+
+        Only in a new district will neighbors without an uplink get one.
+        """
         neighbors = self._parts.router.neighbors
         if now_s >= self._join_end_s or not len(neighbors):
             return False
@@ -257,7 +260,7 @@ class SwitchingAccess(ABC):
         return status | {"cell": {"mode": self._mode.value, "frequency": self._modem.frequency}}
 
     def _get_live_parent(self, now_s: float) -> Neighbor | None:
-        """Return the parent in contention, unless it may be in a cell: routing is slow to give one up."""
+        """Return the parent in contention, unless it may have started a cell. Routing detects that late."""
         router = self._parts.router
         parent = router.neighbors.get_neighbor(router.parent)
         if (
@@ -277,7 +280,7 @@ class SwitchingAccess(ABC):
 
     @abstractmethod
     def _handle_change_timer(self, now_s: float) -> bytes | None:
-        """Do what was due at `_change_due_s`, and return any frame that announces the change."""
+        """Apply the change that was due at `_change_due_s`, and return any frame that announces it."""
 
     @abstractmethod
     def _get_search_interval_limit_s(self, now_s: float) -> float:

@@ -1,4 +1,4 @@
-"""The durations that follow from the modem, and the estimate of a neighbor's clock."""
+"""The durations derived from the modem's timing, and the estimate of a neighbor's clock."""
 
 import math
 from collections.abc import Iterable
@@ -30,7 +30,7 @@ class SlotTiming:
         self.latency_max_s = parameters.latency_s + parameters.jitter_s + _PROCESSING_S
         # From the end of a frame, had it started when it was written, until any receiver can answer.
         self.turnaround_s = self.latency_max_s + TRANSMIT_JITTER_S
-        self.exchange_s = (  # Of a poll and a response without packets.
+        self.exchange_s = (  # A poll and a response without packets.
             self.get_airtime_s(POLL_HEADER_BYTES)
             + self.get_airtime_s(RESPONSE_HEADER_BYTES)
             + parameters.latency_s
@@ -54,7 +54,8 @@ class SlotTiming:
 class OffsetFilter:
     """Estimates a clock offset, modulo `modulus_s`, from samples that each have a random, positive delay.
 
-    It takes the least of the last `block_count` to 2 * `block_count` samples, less that one's expected delay.
+    The estimate is the minimum of the last `block_count` to 2 * `block_count` samples, minus its expected
+    delay.
     """
 
     def __init__(self, modulus_s: float, block_count: int, jitter_s: float) -> None:

@@ -1,4 +1,4 @@
-"""Holds the frames of roster updates until the neighbors that they are for are listening.
+"""Buffers roster update frames until their recipients are listening.
 
 Such a frame needs no current key, so it cannot be an item of a poll or response. It precedes one instead.
 """
@@ -11,11 +11,11 @@ from ridgemesh.radio.transceiver import Transceiver
 from ridgemesh.radio.wire.frame import ITEM_PAYLOAD_BYTES_MAX, PACKET_OVERHEAD_BYTES_MAX, get_update_target
 
 _FRAME_BYTES_MAX = PACKET_OVERHEAD_BYTES_MAX + ITEM_PAYLOAD_BYTES_MAX
-_LIFETIME_S = 28.0  # Longer than a period. The protocol of updates repeats what gets lost.
+_LIFETIME_S = 28.0  # Longer than a period. The update protocol retries lost frames.
 
 
 class UpdateOutbox:
-    """It has room for one frame to a single neighbor, and one to all. `broadcast_id` names the latter."""
+    """Buffers one unicast frame and one broadcast frame, which `broadcast_id` identifies."""
 
     def __init__(self, context: RadioContext, transceiver: Transceiver) -> None:
         self._transceiver = transceiver

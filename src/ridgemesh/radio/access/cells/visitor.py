@@ -18,7 +18,7 @@ from ridgemesh.radio.link.queue import EntryState
 from ridgemesh.radio.wire.cell_headers import ResponseHeader
 from ridgemesh.radio.wire.frame import Frame
 
-# Handhelds that wait for the same frame to end would collide. The one with the cell has the least time.
+# Persistence separates handhelds that wait for the same frame to end. The one with a cell has priority.
 _CELL_PERSISTENCE, _PERSISTENCE = 255, 39
 _EXPEDITED_CONTENTION_S, _EXPEDITED_EMERGENCY_S = 8.0, 120.0
 _EXPEDITED_DWELL_S = 5.5  # It contains a whole cell frame or poll of most relays.
@@ -31,8 +31,8 @@ class VisitingCellAccess(HandheldCellAccess):
         self._peer_sweep = BroadcastSweep(parts, self._modem, is_for_custody=True)
         self._cell_frame_s = self._sweep_start_s = -math.inf
         self._search_step_count = 0
-        self._is_listening = False  # For the answers to a frame of the current visit.
-        self.expedited_until_s = -math.inf  # Until then, one search follows another if it knows of cells.
+        self._is_listening = False  # Waiting for replies to a frame of the current visit.
+        self.expedited_until_s = -math.inf  # Until then, searches have no pause if any cell is known.
         self._is_delegating = False  # The base class repeats its steps until `get_timer` is in the future.
 
     @property
@@ -58,7 +58,7 @@ class VisitingCellAccess(HandheldCellAccess):
 
     @property
     def _shares_frequency(self) -> bool:
-        """Whether it has a route on frequency 0, where contention sends custody's packets with the others."""
+        """Whether the route is on frequency 0, where contention also sends the custody packets."""
         return self._mode is AccessMode.CONTENTION and self._parts.router.has_uplink
 
     @property
@@ -68,7 +68,7 @@ class VisitingCellAccess(HandheldCellAccess):
 
     def _get_side_due_s(self) -> float:
         side, packet_due_s = self.side, self._peer_sweep.get_due_s()
-        if self._peer_sweep.has_started and not side.is_visiting:  # It blocks all other access until it ends.
+        if self._peer_sweep.has_started and not side.is_visiting:  # A sweep blocks all other access.
             due_s = -math.inf
         elif side.is_visiting:
             if self._is_listening and self.is_in_cell:  # One frame then answers all that it has received.

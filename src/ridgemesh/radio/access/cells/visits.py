@@ -22,16 +22,17 @@ _GUARD_S = 0.07
 _MISS_GUARD_S = 0.3
 _UNSYNCHRONIZED_GUARD_S = 1.5  # The mesh time of two neighbors differs by up to a second.
 _LATE_GAIN = 0.2  # A poll that seems late may only have waited for a clear channel.
-_MISS_COUNT_MAX, _SILENT_COUNT_MAX = 5, 3  # Of visits without a poll, and without any frame of the parent.
+# Visits without a poll, and visits without any frame of the parent.
+_MISS_COUNT_MAX, _SILENT_COUNT_MAX = 5, 3
 _STRONG_MARGIN_DB = 6.0
 _REJOIN_MISS_COUNT = 2  # A parent that then opens a window instead has probably lost the appointment.
-_QUOTA_GAIN, _QUOTA_BYTES_MIN = 1.1, 100  # Times the bytes that the last visit took.
+_QUOTA_GAIN, _QUOTA_BYTES_MIN = 1.1, 100  # Times the bytes accepted in the last visit.
 _QUOTA_VISIT_COUNT = 2
 _STAY_EXCHANGE_COUNT, _PROBE_EXCHANGE_COUNT = 3, 1.5
-_UPDATE_BYTES = 60  # The time of a request for an update, with its preamble.
+_UPDATE_BYTES = 60  # The airtime, in bytes, of an update request with its preamble.
 # While the parent is audible, a join allows for several lost requests, and then a period until the poll.
 _JOIN_TIMEOUT_S, _HEARD_JOIN_TIMEOUT_S = 30.0, 60.0
-_GAP_WEIGHT = 4  # A request to join follows the window as often as it takes one of so many slots.
+_GAP_WEIGHT = 4  # A join request uses the gap after the window with the weight of this many slots.
 _POLL_WAIT_MIN_S = 0.6  # A window that leaves less of the visit shows that no poll will follow.
 
 
@@ -43,15 +44,15 @@ class Visitor:
         self.is_visiting = self.needs_beacon = self._is_joining = False
         self._join_s = math.inf  # When a request to join is due.
         self.due_s = self._started_s = self._payload_s = 0.0
-        self.duration_s = station.timing.exchange_s  # The mean of its visits.
+        self.duration_s = station.timing.exchange_s  # The mean duration of a visit.
         self._end_s, self._polled_s = math.inf, -math.inf
         self.parent = self.miss_count = self.frequency = self._sent_bytes = 0
         self._silent_count = 0  # The visits that have started since the parent's last frame.
         self._sequence = self._history = 0  # Of the polls, as in `ResponseHeader`.
         self._has_sent_beacon = self._has_sent_update = self._has_backlog = False
-        self._backlog_count = 0  # Of the visits in a row that have left packets behind.
+        self._backlog_count = 0  # The consecutive visits that have ended with a backlog.
         self._update_id = 0  # As for `UpdateOutbox.take_frame`.
-        self._poll: PollHeader | None = None  # One that awaits its response.
+        self._poll: PollHeader | None = None  # The poll that awaits a response.
 
     def apply_plan(self, plan: RelayPlan, is_kept: bool, origin_s: float, now_s: float) -> None:
         """With `is_kept`, the appointment and the period continue."""
@@ -65,7 +66,7 @@ class Visitor:
         self._skip_past_visits(now_s)
 
     def join_parent(self, parent: int, frequency: int, now_s: float) -> None:
-        """Ask `parent` for an appointment, and wait for its first poll."""
+        """Request an appointment from `parent`, and wait for its first poll."""
         self.parent, self.frequency = parent, frequency
         self._is_joining, self.needs_beacon, self._polled_s = True, True, -math.inf
         self.start_visit(now_s)

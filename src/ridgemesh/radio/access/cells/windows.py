@@ -34,49 +34,49 @@ from ridgemesh.radio.wire.cell_headers import (
 from ridgemesh.radio.wire.frame import ATTEMPT_ID_COUNT, Frame, Hop, measure_feedback_bytes
 from ridgemesh.radio.wire.proofs import SHARE_COUNT_MAX, list_recipients, parse_aggregate_proof
 
-WINDOW_MIN_S = 1.1  # Of random access.
+WINDOW_MIN_S = 1.1  # The minimum time for random access.
 
-_WINDOW_S = 3.1  # From the start of a cell frame. A shorter one costs more headers, and a longer one delay.
+_WINDOW_S = 3.1  # From the start of a cell frame. It trades header overhead against latency.
 _IDLE_WINDOW_S = 5.0
 _WINDOW_JITTER_S = 0.6
-_REMAINDER_MIN_S = WINDOW_MIN_S + 0.6  # A shorter rest of the available time joins the window.
+_REMAINDER_MIN_S = WINDOW_MIN_S + 0.6  # A shorter remainder of the available time is added to the window.
 _RESERVED_SHARE_MAX = 0.5  # Of the available time, for the random access slots that are due.
 _ACCESS_DEBT_MAX_S = 20.0  # Slots are due for the arrivals of at most this time.
 _LARGE_SLOT_MARGIN = 1.2  # Slots get smaller if those that are due would overrun the window by this factor.
-# Above these utilizations, a slot has room only for a location, and then only for a request.
+# Above these utilizations, a slot fits only a location, and then only a request.
 _MEDIUM_UTILIZATION = 0.35
 _HIGH_UTILIZATION = 0.8
 _HIGH_LEVEL = 2.5
 # A decoded slot needs this much of the window, with the collisions and empty slots around it.
 _ACCESS_WORK_S = 0.6
 _ACCESS_PACKET_WORK_S = 0.35
-_STARVED_S = 25.0  # One request with this age or slack precedes the packets, or it might never fit.
+_STARVED_S = 25.0  # One request with this age or slack precedes the packets, to prevent starvation.
 _HOLD_WAIT_S, _HOLD_S = 8.0, 10.0
 _UPDATE_WAIT_S = 8.0  # With a shorter wait, a new handheld's own packets soon tell the root where it is.
-_STARVED_SHARE = 0.4  # Of the reserved time, which precedes even the packets.
+_STARVED_SHARE = 0.4  # The share of the reserved time that has priority over the packets.
 _WAIT_MAX_S = 100.0
 _MERGED_LEAD_S = 12.0
 _WEAK_HANDHELD_COUNT = 24
 _WEAK_MARGIN_DB = 6.0
 _STRONG_MARGIN_DB = 9.0
 _BUSY_WEAK_MARGIN_DB = 4.0  # Above `_HIGH_UTILIZATION`.
-_CONFIRMED_ATTEMPT_COUNT = 3  # Of a proof. Then its handheld has probably left.
+_CONFIRMED_ATTEMPT_COUNT = 3  # After this many attempts of a proof, its handheld has probably left.
 _STAMP_ERROR_S = 0.2
 _PROMPT_ATTEMPT_COUNT = 2  # After these, a teammate's packet also goes to the root.
 _RETRY_DELAY_STEP_S = 4.0  # For each further attempt.
-_ATTEMPT_COUNT_MAX = 6  # Of a message at a root, which then retains it.
+_ATTEMPT_COUNT_MAX = 6  # For a message at a root, which then retains it.
 _TURNED_FLAG = REPEATED_FLAG  # The link layer uses it only for upward packets.
 
 
 class _WeakHandheld(NamedTuple):
-    """It confirms each proof in a slot of its own, because an inquiry would be likely and cost more."""
+    """A handheld that confirms each proof in its own slot, which is cheaper than its likely inquiries."""
 
     address: int
     owes_confirmation: bool = False
 
 
 def measure_packet_wait_s(entries: list[QueueEntry], now_s: float) -> float:
-    """Return how long the oldest of `entries` has waited for its first turn."""
+    """Return how long the oldest of `entries` has waited for its first attempt."""
     return max((compute_age_s(e.queued_stamp, now_s) for e in entries if not e.attempt_count), default=0.0)
 
 
@@ -106,7 +106,7 @@ class CellServer:
         return self._station.load.utilization > _HIGH_UTILIZATION
 
     def measure_wait_s(self, entries: list[QueueEntry], now_s: float) -> float:
-        """Return how long the oldest request, or the oldest of `entries`, has waited for its first turn."""
+        """Return how long the oldest request or item of `entries` has waited for its first attempt."""
         return max(self._requests.measure_wait_s(now_s), measure_packet_wait_s(entries, now_s))
 
     def has_emergency(self, entries: list[QueueEntry]) -> bool:
@@ -122,7 +122,7 @@ class CellServer:
                 )
 
     def handle_unanswered_packets(self, now_s: float) -> None:
-        """Give a message whose handheld has probably left this cell a way to the next one."""
+        """Reroute or retain the messages of handhelds that have probably left this cell."""
         station, queue = self._station, self._station.link.queue
         entries = [
             entry
@@ -189,9 +189,9 @@ class CellServer:
         return data, beacon is not None
 
     def _is_held(self, entry: QueueEntry, now_s: float) -> bool:
-        """The attempts of a packet spread over more time than a handheld's fade or search takes.
+        """Return whether to delay `entry`, so that its attempts outlast a handheld's fade or search.
 
-        A root with a backlog lets an aggregate proof collect more shares, which then cost less.
+        A root with a backlog also delays an aggregate proof to merge more shares, which saves airtime.
         """
         if needs_ack(entry) and entry.attempt_count and not entry.is_emergency:
             delay_s = _RETRY_DELAY_STEP_S * (entry.attempt_count - _PROMPT_ATTEMPT_COUNT)
@@ -213,7 +213,10 @@ class CellServer:
         reserved_s: float,
         now_s: float,
     ) -> list[Candidate]:
-        """Return the `candidates` that fit. They finish work, so they precede `reserved_s` and grants."""
+        """Return the `candidates` that fit.
+
+        They complete messages, so they precede `reserved_s` and grants.
+        """
         requests = [r for r in self._requests.list_requests(now_s) if r.is_emergency or not is_full]
         budget.add_requests(request for request in requests if request.is_emergency)
         proofs = [item.entry for item in candidates if item.entry.kind == PacketKind.PROOF]
@@ -236,7 +239,7 @@ class CellServer:
         return selected
 
     def _add_packet(self, candidate: Candidate, budget: FrameBudget) -> bool:
-        """A packet that needs a confirmation brings a grant, whose use confirms it."""
+        """A packet that needs a confirmation also gets a grant, whose use confirms it."""
         entry, packet = candidate.entry, candidate.hop.packet
         if needs_ack(entry):
             grant_bytes = estimate_answer_bytes(packet, entry.attempt_count, self._is_busy)
@@ -272,7 +275,7 @@ class CellServer:
         elif load.utilization > _MEDIUM_UTILIZATION:
             payload_bytes = SLOT_PAYLOAD_BYTES[1]
         access_s = max(due_slot_count * timing.compute_slot_s(payload_bytes), WINDOW_MIN_S)
-        # With equal windows, the frames of two relays that have collided once would do so again and again.
+        # Jitter prevents two relays whose frames have collided once from colliding in every window.
         window_s = _IDLE_WINDOW_S if is_long else _WINDOW_S
         window_s += self._station.context.random.uniform(-_WINDOW_JITTER_S, _WINDOW_JITTER_S)
         end_s = max(now_s + window_s, start_s + access_s)
@@ -373,7 +376,7 @@ class CellServer:
                 link.update_timers(now_s)
 
     def _record_margin(self, handheld: int, header: SlotHeader, margin_db: float | None) -> None:
-        """This also takes the confirmation that `handheld` owes."""
+        """Record the link's margin, and clear any confirmation that is due from `handheld`."""
         was_weak = self._weak_handhelds.get_record(handheld) is not None
         self._weak_handhelds.remove_record(handheld)
         limit_db = _STRONG_MARGIN_DB if was_weak else _WEAK_MARGIN_DB
