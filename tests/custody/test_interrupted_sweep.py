@@ -24,6 +24,8 @@ def test_handheld_that_joins_a_cell_during_its_sweep_keeps_transmitting(seed):
         simulation.advance_time(0.1)
     assert access._peer_sweep.has_started
     move_node(simulation, handheld, gateway)
-    access._attach(gateway.host.membership.short_address, handheld.host.now_s)  # As after a cell frame.
+    access._attach_to_relay(
+        gateway.host.membership.short_address, handheld.host.now_s
+    )  # As after a cell frame.
     handheld.host.schedule_timer()
     wait_for_delivery(simulation, handheld, message_id, 120)

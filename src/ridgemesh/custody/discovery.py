@@ -40,7 +40,7 @@ _SEARCH_REQUEST_INTERVAL_S, _SEARCH_STEP_S = 10.0, 11.0  # `_SEARCH_STEP_S` is p
 # By the offering handheld's hop count. The shortest route answers first, and suppresses the other offers.
 _OFFER_DELAY_RANGES_S = (0.3, 4.0), (3.0, 7.0), (4.0, 12.0), (4.0, 12.0)
 _SIDE_OFFER_DELAY_SHARE = 0.35  # A prober listens only between its last probe and its next search.
-_SMALL_CROWD_COUNT = 8  # With more neighbors, a source discovers enough carriers without offers.
+_FEW_CONTENDERS_COUNT = 8  # With more neighbors, a source discovers enough carriers without offers.
 _RELAYED_OFFER_COUNT = 4  # The expected number of offers from handhelds that have only an upstream.
 _OFFER_COUNT = 2  # A handheld suppresses its offer after this many offers of an equal or shorter route.
 _URGENT_PROBE_COUNT = 2  # The number of initial probes for an emergency that set `IS_URGENT`.
@@ -175,7 +175,7 @@ class PeerDiscovery:
         links = self._links
         is_isolated = now_s >= self.isolation_start_s and self._has_routine_bundles
         if is_isolated and packet.hop_count + 1 < links.hop_count and now_s >= self._targeted_probe_s:
-            self._targeted_probe_s = now_s + self._probe_spacing_s * links.count_crowd(
+            self._targeted_probe_s = now_s + self._probe_spacing_s * links.count_contenders(
                 now_s
             ) * self._random.uniform(0.5, 1.5)
             links.schedule_probe(sender, packet.channel, now_s)
@@ -184,22 +184,22 @@ class PeerDiscovery:
         """Schedule an offer to `prober`. A request with an outdated echo is treated as a targeted probe."""
         links, is_urgent = self._links, bool(probe.flags & PeerFlag.IS_URGENT)
         self.update_state(now_s)
-        neighbor, crowd_count = links.get_neighbor(prober, now_s), links.count_crowd(now_s)
+        neighbor, contender_count = links.get_neighbor(prober, now_s), links.count_contenders(now_s)
         is_known = neighbor is not None and now_s < neighbor.verified_s + REGISTRATION_INTERVAL_S
         needs_more = bool(probe.flags & PeerFlag.NEEDS_CARRIERS)
         is_carrier = needs_more and probe.hop_count == NO_ROUTE and (is_urgent or not is_known)
         is_upstream = links.hop_count == 0 or (
             links.hop_count < min(HANDHELD_HOP_COUNT_MAX, probe.hop_count + needs_more)
-            and self._random.random() * crowd_count < _RELAYED_OFFER_COUNT
+            and self._random.random() * contender_count < _RELAYED_OFFER_COUNT
         )
         if probe.target:
             links.schedule_offer(prober, probe, 0, math.inf, now_s)
-        elif is_upstream or (is_carrier and crowd_count <= _SMALL_CROWD_COUNT):
+        elif is_upstream or (is_carrier and contender_count <= _FEW_CONTENDERS_COUNT):
             delay_s = self._random.uniform(*_OFFER_DELAY_RANGES_S[links.hop_count])
             if self._radio.has_side_channel:
                 delay_s = self._probe_duration_s + _SIDE_OFFER_DELAY_SHARE * delay_s
-            rival_count_max = _OFFER_COUNT if is_upstream and not is_urgent else _SMALL_CROWD_COUNT
-            links.schedule_offer(prober, probe, delay_s, rival_count_max, now_s)
+            suppression_count = _OFFER_COUNT if is_upstream and not is_urgent else _FEW_CONTENDERS_COUNT
+            links.schedule_offer(prober, probe, delay_s, suppression_count, now_s)
 
     def handle_timer(self, demand: Demand, now_s: float) -> None:
         """Send the report, registration or probe that is due, and set `timer_s`."""
@@ -209,7 +209,7 @@ class PeerDiscovery:
         elif now_s < (start_s := self._get_start_s(demand)):
             self.timer_s = start_s
         else:
-            self.timer_s = min(self._register(now_s), self._probe(demand, now_s))
+            self.timer_s = min(self._send_registration(now_s), self._send_probe(demand, now_s))
             is_unrouted = self._links.hop_count == NO_ROUTE and now_s >= self.isolation_start_s
             if demand.has_emergency and is_unrouted and self._has_routine_bundles:
                 self._radio.expedite_search(now_s)
@@ -248,7 +248,7 @@ class PeerDiscovery:
             if not self._radio.send_packet(packet, now_s):
                 self._schedule_report((reach.member for reach in reaches), _REPORT_RETRY_DELAY_S, now_s)
 
-    def _register(self, now_s: float) -> float:
+    def _send_registration(self, now_s: float) -> float:
         """Send a registration if one is due, and return the time of the next."""
         links = self._links
         upstreams = [other for other in links.list_upstreams(now_s) if other.hop_count < links.hop_count]
@@ -268,7 +268,7 @@ class PeerDiscovery:
             due_s = min(due_s, upstream_due_s)
         return due_s
 
-    def _probe(self, demand: Demand, now_s: float) -> float:
+    def _send_probe(self, demand: Demand, now_s: float) -> float:
         """Send a probe if one is due, and return the time of the next."""
         links = self._links
         has_upstream = links.hop_count != NO_ROUTE
@@ -288,7 +288,7 @@ class PeerDiscovery:
             due_s = max(start_s, self._probed_s + interval_s * self._probe_jitter)
         elif demand.needs_upstreams:
             due_s = self._probed_s + _BUNDLE_PROBE_INTERVAL_S * self._probe_jitter
-        spacing_s = self._probe_spacing_s * links.count_crowd(now_s) * max(self._probe_jitter, 1)
+        spacing_s = self._probe_spacing_s * links.count_contenders(now_s) * max(self._probe_jitter, 1)
         due_s = max(due_s, self._probed_s + spacing_s)
         if now_s < due_s or not links.can_send(demand.has_emergency, now_s):
             return due_s

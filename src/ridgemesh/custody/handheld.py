@@ -509,7 +509,9 @@ class HandheldCustody:
             airtime_s = sum(
                 map(self._parameters.get_airtime_s, (entry.size_bytes + _RECEIPT_BYTES, _RECEIPT_BYTES))
             )
-            self._copy_allowed_s = now_s + airtime_s * self._links.count_crowd(now_s) / COPY_AIRTIME_SHARE
+            self._copy_allowed_s = (
+                now_s + airtime_s * self._links.count_contenders(now_s) / COPY_AIRTIME_SHARE
+            )
 
     def _check_uploads(self, now_s: float) -> None:
         """Start the timeout of each bundle that has left the radio's queue."""

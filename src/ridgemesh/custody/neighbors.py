@@ -40,7 +40,7 @@ _ABSENT_BACKOFF_S, _ABSENT_BACKOFF_MAX_S = 30.0, 600.0  # From `FAILURE_COUNT_MA
 # A retry to a congested handheld collides there with a relay that the sender cannot sense.
 _CONGESTED_DELAY_S, _CONGESTED_TIMEOUT_FACTOR, _DELAY_GAIN = 5.0, 2.5, 0.3
 _CHANNEL_NOTICE_COUNT = 3
-_CROWD_MEMORY_S = 900.0
+_CONTENDER_LIFETIME_S = 900.0
 _REPLY_COUNT_MAX = 32
 _INVITATION_INTERVAL_S, _INVITATION_TIMEOUT_S = 6.0, 60.0
 _OFFER_LIFETIME_S = 30.0  # Invitations follow an offer for this long, because the first request may be lost.
@@ -81,7 +81,7 @@ class _Reply:
     packet: PeerPacket
     channel: int
     is_emergency: bool
-    rival_count_max: float = math.inf  # The reply is dropped after this many other offers to its target.
+    suppression_count: float = math.inf  # The reply is dropped after this many other offers to its target.
 
 
 class Request(NamedTuple):
@@ -117,7 +117,7 @@ class NeighborLinks:
         self._random = random
         self._time_scale = compute_time_scale(parameters)
         self._neighbors: OrderedDict[int, PeerNeighbor] = OrderedDict()
-        self._crowd_times_s: OrderedDict[int, float] = OrderedDict()  # When each was last heard.
+        self._contender_times_s: OrderedDict[int, float] = OrderedDict()  # When each was last heard.
         self._tokens: list[tuple[bytes, float]] = []  # (token, creation time), newest first.
         self._replies: list[_Reply] = []
         self._sequence = 0
@@ -185,15 +185,17 @@ class NeighborLinks:
         ]
         return sorted(upstreams, key=lambda other: (other.hop_count, other.failure_count > 1, other.met_s))
 
-    def count_crowd(self, now_s: float) -> int:
+    def count_contenders(self, now_s: float) -> int:
         """Return how many handhelds without a relay share the channel, including this one."""
-        return 1 + sum(now_s < heard_s + _CROWD_MEMORY_S for heard_s in self._crowd_times_s.values())
+        return 1 + sum(
+            now_s < heard_s + _CONTENDER_LIFETIME_S for heard_s in self._contender_times_s.values()
+        )
 
     def receive_packet(self, sender: int, packet: PeerPacket, now_s: float) -> PeerNeighbor | None:
         """Return the sender's record if `packet` is for this node and is not a replay."""
         if packet.hop_count:
-            self._crowd_times_s.pop(sender, None)
-            insert_bounded(self._crowd_times_s, sender, now_s, NEIGHBOR_COUNT_MAX)
+            self._contender_times_s.pop(sender, None)
+            insert_bounded(self._contender_times_s, sender, now_s, NEIGHBOR_COUNT_MAX)
         expiry_s = now_s - _TOKEN_COUNT * _TOKEN_INTERVAL_S
         is_current = packet.target == self._address and any(
             token == packet.echo and created_s > expiry_s for token, created_s in self._tokens
@@ -217,7 +219,7 @@ class NeighborLinks:
             self._suppress_offers(packet)
             return None
         neighbor = self._neighbors.pop(sender, None) or PeerNeighbor(sender)
-        if now_s > neighbor.heard_s + _CROWD_MEMORY_S:
+        if now_s > neighbor.heard_s + _CONTENDER_LIFETIME_S:
             neighbor.met_s = now_s
         neighbor.token, neighbor.channel, neighbor.heard_s = packet.token, packet.channel, now_s
         neighbor.hop_count = packet.hop_count if is_current else max(neighbor.hop_count, packet.hop_count)
@@ -229,7 +231,7 @@ class NeighborLinks:
         return neighbor if is_current else None
 
     def schedule_offer(
-        self, prober: int, probe: PeerPacket, delay_s: float, rival_count_max: float, now_s: float
+        self, prober: int, probe: PeerPacket, delay_s: float, suppression_count: float, now_s: float
     ) -> None:
         offer, due_s = (
             PeerPacket(PeerType.OFFER, prober, echo=probe.token),
@@ -239,7 +241,7 @@ class NeighborLinks:
         for item in self._queued if is_emergency else ():  # A search would block these and the offer.
             if not (item.packet.is_emergency or isinstance(item.cause, Request)):
                 self._radio.cancel_packet(item.packet)
-        self._add_reply(_Reply(due_s, offer, probe.channel, is_emergency, rival_count_max))
+        self._add_reply(_Reply(due_s, offer, probe.channel, is_emergency, suppression_count))
 
     def send_reply(
         self, neighbor: PeerNeighbor, peer_type: PeerType, body: bytes, is_emergency: bool, now_s: float
@@ -255,7 +257,7 @@ class NeighborLinks:
     def invite_dependents(self, now_s: float) -> float:
         """Announce a receive window or a channel change to the dependents, and return the next due time."""
         if now_s > self._offered_s + _OFFER_LIFETIME_S and not any(
-            o.is_dependent and now_s < o.verified_s + _CROWD_MEMORY_S for o in self._neighbors.values()
+            o.is_dependent and now_s < o.verified_s + _CONTENDER_LIFETIME_S for o in self._neighbors.values()
         ):
             self._dependents_channel = -1
             return math.inf
@@ -379,12 +381,12 @@ class NeighborLinks:
         """Count `packet` against competing offers, including one that is already in the radio's queue."""
         queued = [(item.cause, item.packet) for item in self._queued if isinstance(item.cause, _Reply)]
         for reply in (*self._replies, *(reply for reply, _ in queued)):
-            is_rival = packet.peer_type is PeerType.OFFER and packet.target == reply.packet.target
-            if is_rival and packet.hop_count <= self.hop_count:
-                reply.rival_count_max -= 1
-        self._replies = [reply for reply in self._replies if reply.rival_count_max > 0]
+            is_competing_offer = packet.peer_type is PeerType.OFFER and packet.target == reply.packet.target
+            if is_competing_offer and packet.hop_count <= self.hop_count:
+                reply.suppression_count -= 1
+        self._replies = [reply for reply in self._replies if reply.suppression_count > 0]
         for reply, queued_packet in queued:
-            if reply.rival_count_max <= 0:
+            if reply.suppression_count <= 0:
                 self._radio.cancel_packet(queued_packet)
 
     def _transmit_packet(

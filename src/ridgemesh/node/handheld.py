@@ -26,7 +26,7 @@ from ridgemesh.radio.handheld_network import HandheldNetwork
 from ridgemesh.radio.translation import parse_path_announce, sign_announce
 from ridgemesh.radio.wire.proofs import parse_aggregate_proof
 
-# The radio field has 32 bits. The margin leaves room to count on from a clock set far ahead.
+# The radio field has 32 bits. The margin prevents an overflow if a clock is set far ahead.
 _EMISSION_CLOCK_MAX_S = 2**32 - 2**24
 # A presigned announce has no call sign, and ends the gateway's requests. This spreads a large tree's own.
 _CALL_SIGN_DELAY_RANGE_S = 900.0, 6 * 3600.0

@@ -17,7 +17,7 @@ _MARGIN_S = 60  # Covers a frame's wait in the modem, and clock drift.
 _BURST_SHARE = 0.05  # Of a window's allowance. What the buckets hold is subtracted from the sustained rate.
 _RESERVE_SHARE = 0.02
 _RESERVE_REFILL_SHARE = 0.25
-# No frame is built with less room than this, so that short items cannot starve the longest.
+# No frame is built with a smaller size limit, so that short items cannot starve the longest.
 _LIMIT_BYTES_MIN = PACKET_OVERHEAD_BYTES_MAX + ITEM_PAYLOAD_BYTES_MAX
 
 

@@ -4,19 +4,14 @@ import math
 from collections.abc import Callable, Sequence
 from typing import Any
 
-from ridgemesh.core.radio_packet import (
-    Packet,
-)
+from ridgemesh.core.radio_packet import Packet
 from ridgemesh.crypto.roster import Role
 from ridgemesh.radio.access.cells.relay import RelayCellAccess
 from ridgemesh.radio.link.builder import has_starved_reply
 from ridgemesh.radio.link.queue import EntryState
 from ridgemesh.radio.relay_network import RelayNetwork
 from ridgemesh.radio.routing.peers import PeerGateways, PeerPort
-from ridgemesh.radio.wire.frame import (
-    extract_packets,
-    parse_frame,
-)
+from ridgemesh.radio.wire.frame import extract_packets, parse_frame
 
 _CONTENTION_ATTEMPT_COUNT = 4
 
@@ -104,7 +99,7 @@ class GatewayNetwork(RelayNetwork):
         ]
 
     def replace_packet(self, old_packet: Packet, new_packet: Packet, now_s: float) -> bool:
-        """Queue `new_packet`, as old as `old_packet` if that is unsent. Without room, `old_packet` stays."""
+        """Queue `new_packet`, as old as `old_packet` if that is unsent. A full queue keeps `old_packet`."""
         if not self.send_packet(new_packet, now_s):
             return False
         old_entries = self._find_entries(old_packet)

@@ -10,12 +10,7 @@ from ridgemesh.core.arena import Arena, Region
 from ridgemesh.core.errors import InputError
 from ridgemesh.core.payloads import COMMAND_ADDRESS
 from ridgemesh.core.ports import ModemPort, RadioParameters
-from ridgemesh.core.radio_packet import (
-    PAYLOAD_BYTES_MAX,
-    RETRY_TIMEOUT_S,
-    Packet,
-    PacketKind,
-)
+from ridgemesh.core.radio_packet import PAYLOAD_BYTES_MAX, RETRY_TIMEOUT_S, Packet, PacketKind
 from ridgemesh.crypto.roster import Role, Roster
 from ridgemesh.radio.access.cells.congestion import CellCongestionControl
 from ridgemesh.radio.access.cells.switch import supports_cells
@@ -99,7 +94,7 @@ class RadioNetwork(ABC):
 
     @abstractmethod
     def send_packet(self, packet: Packet, now_s: float) -> bool:
-        """Queue `packet`, unless an identical one is queued. Return False if there is no room or route."""
+        """Queue `packet`, unless an identical one is queued. Return False without capacity or a route."""
 
     def _queue_packet(self, packet: Packet, is_upward: bool, now_s: float) -> bool:
         assert len(packet.payload) <= PAYLOAD_BYTES_MAX and not (packet.is_emergency and packet.is_bulk)

@@ -1,4 +1,4 @@
-"""The events of other coordinators that a TAK server relays. Without a hub, they are the only news."""
+"""The events of other coordinators that a TAK server relays. Without a hub, they are the only source."""
 
 import math
 from collections import OrderedDict

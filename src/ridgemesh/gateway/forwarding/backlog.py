@@ -68,7 +68,7 @@ class RadioBacklog:
             packets = filterfalse(is_outsider_content, packets)
         if self._compute_drain_time_s(packets) > _MEMBER_DRAIN_TIME_MAX_S:
             return True
-        # A gateway has little room for copies, and its packet has already cost the airtime to get there.
+        # A gateway has little memory for copies, and its packet has already cost the airtime to get there.
         if not is_from_coordinator:
             return False
         member_bytes = radio.queued_bytes - radio.queued_outsider_bytes * self._parameters.allows_overtaking

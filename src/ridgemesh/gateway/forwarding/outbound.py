@@ -6,12 +6,7 @@ from hashlib import sha256
 from random import Random
 
 from ridgemesh.backbone.link import KEEPALIVE_REQUEST
-from ridgemesh.backbone.packet import (
-    BackbonePacket,
-    Context,
-    PacketType,
-    compute_link_id,
-)
+from ridgemesh.backbone.packet import BackbonePacket, Context, PacketType, compute_link_id
 from ridgemesh.core import payloads
 from ridgemesh.core.errors import MalformedPacketError
 from ridgemesh.core.radio_packet import CUSTODY_KINDS, UPLINK_ADDRESS, Packet, PacketKind
@@ -298,11 +293,11 @@ class OutboundForwarder:
         return self._send_packet(packet, now_s)
 
     def _request_link_closes(self, now_s: float) -> None:
-        """Ask for room before a link is refused. Only its handheld can close one so that the client knows.
+        """Request a close before the table is full. Only a link's handheld can notify the client.
 
         A link may be in use, or its handheld off, so the choice is random.
         """
-        links = self._whitelist.list_crowded_links()
+        links = self._whitelist.list_links_near_capacity()
         request_count = 2 if len(links) > _SINGLE_CLOSE_LINK_COUNT_MAX else 1
         for link_id, entry in self._random.sample(links, min(len(links), request_count)):
             request = payloads.Refusal(payloads.RefusalReason.TABLE_FULL, 0, link_id[: payloads.PREFIX_BYTES])

@@ -162,7 +162,7 @@ class Whitelist:
         ):
             raise MentionRefusedError(RefusalReason.TABLE_FULL, TICK_S, link_id)
 
-    def list_crowded_links(self) -> list[tuple[bytes, ReplyEntry]]:
+    def list_links_near_capacity(self) -> list[tuple[bytes, ReplyEntry]]:
         """Return the accepted links if they approach their limit, and otherwise nothing."""
         capacity = self.tables[EntryKind.LINK].capacity - _EMERGENCY_RESERVES[EntryKind.LINK]
         links = [link for link in self.iterate_replies(EntryKind.LINK) if not link[1].is_initiator]

@@ -34,7 +34,7 @@ _PLAIN_LEVEL_DB = 10  # Assumed for a modem without signal reports.
 _REPORT_DELAY_S = 60.0, 180.0  # In contention. After a boot, most neighbors have been heard by then.
 _REPORT_INTERVAL_MIN_S, _REPORT_INTERVAL_MAX_S, _REPORT_INTERVAL_GROWTH = 200.0, 3600.0, 3
 _CELL_REPORT_INTERVAL_MAX_S = 600.0  # Reports in a cell have the current utilization.
-_NEWS_DELAY_S = 45.0  # In a cell, after a new neighbor or a change of a high utilization.
+_CHANGE_REPORT_DELAY_S = 45.0  # In a cell, after a new neighbor or a change of a high utilization.
 _BUSY_UTILIZATION, _UTILIZATION_STEP = 0.68, 0.07
 _LOAD_MEMORY_S = 120.0
 _EARLY_REPORT_MESSAGE_COUNT = 2  # While its cell can start, a root reports after this many messages.
@@ -84,9 +84,9 @@ class PlanReporter:
             else:
                 self._due_s = min(self._due_s, now_s + self._context.random.uniform(*_REPORT_DELAY_S))
         utilization = max(access.utilization, _BUSY_UTILIZATION)
-        has_news = abs(utilization - self._reported_utilization) >= _UTILIZATION_STEP
-        if is_in_cell and (has_news or len(self._levels) > self._reported_link_count):
-            self._due_s = min(self._due_s, now_s + _NEWS_DELAY_S)
+        has_load_changed = abs(utilization - self._reported_utilization) >= _UTILIZATION_STEP
+        if is_in_cell and (has_load_changed or len(self._levels) > self._reported_link_count):
+            self._due_s = min(self._due_s, now_s + _CHANGE_REPORT_DELAY_S)
         if now_s < self._due_s:
             return False
         self._reported_link_count, self._reported_utilization = len(self._levels), utilization

@@ -45,7 +45,7 @@ _OTHER_RELAY_DISCOUNT = 1.0
 _CONTROL_INTERVAL_COUNT = 8.0  # Updates and announces yield to messages.
 _INTERVAL_MAX_S = 1500.0
 _REDRAW_INTERVAL_S = 30.0
-_FULL_PAUSE_S = 40.0  # New messages wait this long for a parent that refuses them, unless it has room sooner.
+_FULL_PAUSE_S = 40.0  # New messages wait this long for a parent that refuses them, or until it has capacity.
 
 
 class AdmissionController:

@@ -30,7 +30,7 @@ def has_starved_reply(context: RadioContext, link: LinkLayer, now_s: float) -> b
 
 
 def measure_starved_bytes(context: RadioContext, link: LinkLayer, now_s: float) -> int:
-    """Return the room that the next frame must have for the first of the starved packets, or 0."""
+    """Return the bytes that the next frame must reserve for the first of the starved packets, or 0."""
     entries = [entry for entry in link.list_sendable_entries(now_s) if _is_starved(context, entry, now_s)]
     first = min(entries, key=lambda entry: _rank_with_age(context, link, entry, now_s), default=None)
     return _measure_entry_bytes(context, link, first) if first else 0

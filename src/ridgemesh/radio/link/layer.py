@@ -93,8 +93,10 @@ class Routes(Protocol):
 
     def is_unreachable(self, handheld: int) -> bool: ...
 
-    def record_ack(self, next_hop: int, acknowledger: int, now_s: float, may_turn: bool = False) -> None:
-        """With `may_turn`, every acknowledged packet is for a handheld, so none need reach a gateway."""
+    def record_ack(
+        self, next_hop: int, acknowledger: int, now_s: float, is_handheld_traffic: bool = False
+    ) -> None:
+        """With `is_handheld_traffic`, all acknowledged packets are for handhelds, and need no gateway."""
 
     def record_failure(self, next_hop: int, now_s: float) -> None: ...
 
@@ -368,7 +370,7 @@ class LinkLayer:
         self.update_timers(now_s)
 
     def acknowledge_frame(self, frame: Frame, now_s: float) -> None:
-        """Only the next hop owes a frame. A node that merely overheard `frame` waits for one of its own."""
+        """Only the next hop must acknowledge. A node that overheard `frame` piggybacks on its next frame."""
         hops = [hop for hop in frame.hops if hop.next_hop == self._context.own_address]
         is_emergency = any(hop.packet.is_emergency for hop in hops)
         due_s = now_s + self._timing.get_ack_delay_s(is_emergency, frame.sender, now_s) if hops else math.inf
@@ -407,8 +409,8 @@ class LinkLayer:
         for next_hop in {entry.next_hop for entry in entries if entry.next_hop}:
             self.acknowledged_s = now_s
             destinations = (entry.destination for entry in entries if entry.next_hop == next_hop)
-            may_turn = all(map(self._context.is_handheld, destinations))
-            self._routes.record_ack(next_hop, acknowledger, now_s, may_turn)
+            is_handheld_traffic = all(map(self._context.is_handheld, destinations))
+            self._routes.record_ack(next_hop, acknowledger, now_s, is_handheld_traffic)
         for entry in entries:
             if entry.flags & AWAITS_PROOF_FLAG:
                 due_s = now_s + self._timing.draw_proof_timeout_s(entry.is_emergency, now_s)
@@ -449,12 +451,14 @@ class LinkLayer:
             self.queue.store_entry(entry._replace(state=EntryState.ACCEPTED, due_s=now_s + self._lifetime_s))
         group = _get_fragment_group(entries[0])
         fragments = [entry for entry in self.queue.list_entries() if _get_fragment_group(entry) == group]
-        strays = [
+        misrouted = [
             e for e in fragments if e.state == EntryState.ACCEPTED and e.next_hop != entries[0].next_hop
         ]
-        for entry in strays:
+        for entry in misrouted:
             self._release_entry(entry._replace(attempt_count=1, frame_ids=b""), now_s)
-        return [] if strays or any(entry.state != EntryState.ACCEPTED for entry in fragments) else fragments
+        return (
+            [] if misrouted or any(entry.state != EntryState.ACCEPTED for entry in fragments) else fragments
+        )
 
     def record_proof(self, frame: Frame, now_s: float) -> None:
         """Note that `frame` had a proof for this handheld, so that its indications are no sign of a loss."""

@@ -145,7 +145,7 @@ class PacketQueue:
         return sum(_HEADER.size + entry.payload_bytes for entry in entries if not is_excluded(entry))
 
     def append_hop(self, hop: Hop, now_s: float, delay_s: float = 0.0, frame_id: bytes = b"") -> None:
-        """Append the packet of `hop`, for which there must be room."""
+        """Append the packet of `hop`, which must fit."""
         packet = hop.packet
         entry = QueueEntry(
             offset=self.used_bytes,

@@ -66,7 +66,7 @@ def compute_plan(
     forest = Forest(survey, load_per_hour, density.create_dense_settings(settings) if is_dense else settings)
     if previous:
         forest.restore_parents(previous.parents, previous.corrections)
-    yield from forest.optimize(random)
+    yield from forest.optimize_trees(random)
     leaves = density.list_leaves(forest) if is_dense else set()
     conflicts = yield from compute_conflicts(
         density.add_unreported_links(survey) if is_dense else survey, forest, leaves

@@ -194,7 +194,7 @@ class Forest:
                 relay.correction = min(max(_CORRECTION_GAIN * error, 0), _CORRECTION_MAX)
         self._update_trees()
 
-    def optimize(self, random: Random) -> Steps[None]:
+    def optimize_trees(self, random: Random) -> Steps[None]:
         """Alternate simulated annealing of the parents with the handhelds' selection of cells."""
         is_revision = any(relay.previous_parent for relay in self.relays.values())
         moves = [

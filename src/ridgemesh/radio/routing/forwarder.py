@@ -311,7 +311,7 @@ class Forwarder:
             router.beacons.add_paging_request(packet.destination, now_s)
         if not router.parent and is_broadcast_part(packet):
             self._deliver_whole_packet(packet, now_s)  # This tree gets it now, and the others later.
-        # Without a parent, the packet waits for one or for the uplink. If it has no room and no route, its
+        # Without a parent, the packet waits for one or for the uplink. Without capacity or a route, its
         # sender's outbox repeats it, because a refusal would also stop the packets behind it.
         is_dispensable = self._is_unroutable(packet.destination) and not packet.is_emergency
         return self._link.enqueue_hops([hop], now_s, frame_id) or is_dispensable

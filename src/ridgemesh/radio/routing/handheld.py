@@ -15,13 +15,7 @@ from ridgemesh.radio.routing.router import Router
 from ridgemesh.radio.tables import AddressTable
 from ridgemesh.radio.wire.addresses import encode_addresses
 from ridgemesh.radio.wire.frame import Frame
-from ridgemesh.radio.wire.routing_items import (
-    ANY_RELAY,
-    UPTIME_MAX_S,
-    UPTIME_STEP_S,
-    Beacon,
-    Solicitation,
-)
+from ridgemesh.radio.wire.routing_items import ANY_RELAY, UPTIME_MAX_S, UPTIME_STEP_S, Beacon, Solicitation
 
 _HANDHELD_HYSTERESIS = 0.6
 _FRAGMENT_HYSTERESIS = 2.0
@@ -332,17 +326,19 @@ class HandheldRouter(Router):
             self._context.is_relay(node) and self._context.is_relay(entry.next_hop)
         )
 
-    def record_ack(self, next_hop: int, acknowledger: int, now_s: float, may_turn: bool = False) -> None:
+    def record_ack(
+        self, next_hop: int, acknowledger: int, now_s: float, is_handheld_traffic: bool = False
+    ) -> None:
         """A packet that may turn at a relay postpones no update, because no gateway need see it."""
         if next_hop:  # 0 means a packet from `acknowledger`, which may not hear this handheld.
             self.neighbors.record_ack(acknowledger)
         neighbor = self.neighbors.get_neighbor(acknowledger)
         self.solicitor.reset_backoff()
-        if not self._context.is_relay(next_hop) or (may_turn and self._is_in_other_tree(next_hop)):
+        if not self._context.is_relay(next_hop) or (is_handheld_traffic and self._is_in_other_tree(next_hop)):
             return
         if not (neighbor and neighbor.has_uplink):  # The relay lists its handhelds when it gets an uplink.
             self.record_registration(next_hop, now_s)
-        elif not may_turn or neighbor.root == acknowledger:
+        elif not is_handheld_traffic or neighbor.root == acknowledger:
             self.record_registration(next_hop, now_s)
             self._lease_renewed_s = now_s
         elif next_hop != self.registered_relay:  # The gateways now expect this handheld at either relay.

@@ -457,7 +457,9 @@ class RelayRouter(Router):
         )
         return is_ancestor or (neighbor.root == node and neighbor.has_uplink)
 
-    def record_ack(self, next_hop: int, acknowledger: int, now_s: float, may_turn: bool = False) -> None:
+    def record_ack(
+        self, next_hop: int, acknowledger: int, now_s: float, is_handheld_traffic: bool = False
+    ) -> None:
         if next_hop == self.parent:
             self.neighbors.record_ack(next_hop)
         elif self.has_route(next_hop):

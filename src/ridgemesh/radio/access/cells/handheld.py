@@ -92,7 +92,7 @@ class HandheldCellAccess(SwitchingAccess):
         for relay, announcement in announcements.items():
             self._table.cells[relay].frequency = announcement.frequency
         if self._client and self._mode is AccessMode.CELL:
-            self._attach(self._client.relay, now_s)
+            self._attach_to_relay(self._client.relay, now_s)
         elif (
             not self._parts.router.has_uplink
             or self._parts.router.parent in announcements
@@ -102,9 +102,9 @@ class HandheldCellAccess(SwitchingAccess):
             relay = self._table.select_cell(
                 self._parts.router.parent, _IDLE_HYSTERESIS, now_s, _IDLE_PRICE_WEIGHT
             )
-            self._attach(relay, now_s)
+            self._attach_to_relay(relay, now_s)
 
-    def _attach(self, relay: int, now_s: float) -> None:
+    def _attach_to_relay(self, relay: int, now_s: float) -> None:
         cell, self._move = self._table.cells[relay], None
         if not (self._client and self._client.relay == relay and self._mode is not AccessMode.CONTENTION):
             failure_count = self._client.failure_count // 2 if self._client else 0  # Others may move too.
@@ -165,7 +165,7 @@ class HandheldCellAccess(SwitchingAccess):
             client.cell.record_misses(_LOSS_MISS_COUNT, 0, now_s)
             self._start_search(now_s)
         elif now_s >= client.contention_due_s:
-            self._contend(client, now_s)
+            self._request_access(client, now_s)
         else:
             self._end_scan(client, now_s)
         return None
@@ -174,7 +174,7 @@ class HandheldCellAccess(SwitchingAccess):
         self._scan_end_s = math.inf
         self._modem.change_frequency(client.cell.frequency, now_s)
 
-    def _contend(self, client: SlotClient, now_s: float) -> None:
+    def _request_access(self, client: SlotClient, now_s: float) -> None:
         is_new = self._was_idle and self._parts.link.emergency_due_s > now_s
         if not (is_new and self._change_cell(client, _NEW_MESSAGE_HYSTERESIS, now_s)):
             self._was_idle = False
@@ -193,7 +193,7 @@ class HandheldCellAccess(SwitchingAccess):
             return False
         relay = self._table.select_cell(client.relay, hysteresis, now_s, price_weight)
         if relay != client.relay:
-            self._attach(relay, now_s)
+            self._attach_to_relay(relay, now_s)
             self._move = _Move(client, _CONFIRMED_HYSTERESIS_SHARE * hysteresis, price_weight)
         return relay != client.relay
 
@@ -207,7 +207,7 @@ class HandheldCellAccess(SwitchingAccess):
         )
         if is_reverted := previous_cost - cost < move.gain_min:
             self._client = move.previous
-            self._attach(move.previous.relay, now_s)
+            self._attach_to_relay(move.previous.relay, now_s)
         return is_reverted
 
     def _receive_scheduled_frame(
@@ -228,11 +228,11 @@ class HandheldCellAccess(SwitchingAccess):
         if self._mode is AccessMode.CONTENTION:
             router = self._parts.router
             if router.parent == relay or (cell.has_uplink and not router.has_uplink):
-                self._attach(relay, now_s)
+                self._attach_to_relay(relay, now_s)
         elif self._mode is not AccessMode.CELL:
             is_selective = now_s < self._search_start_s + _SELECTIVE_SEARCH_S
             if not is_selective or (cell.has_uplink and cell.margin_db >= _ATTACH_MARGIN_DB):
-                self._attach(relay, now_s)
+                self._attach_to_relay(relay, now_s)
         if self._client and self._client.relay == relay and self._mode is AccessMode.CELL:
             self._restart_timeout(now_s)
             if isinstance(header, CellHeader) and not self._revert_move(self._client, now_s):

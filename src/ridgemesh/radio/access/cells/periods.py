@@ -40,10 +40,10 @@ def approach_period_s(period_s: float, needed_s: float, root: int, elapsed_s: fl
     return min(max(target_s, period_s - _FALL_RATE * elapsed_s), period_s + _RISE_RATE * elapsed_s)
 
 
-def compute_deadline_s(period_s: float, has_met: bool) -> float:
-    """Return the time from an appointment until the child leaves. With `has_met`, it has heard a poll."""
+def compute_deadline_s(period_s: float, has_contact: bool) -> float:
+    """Return the time from an appointment until the child leaves. `has_contact` means after a poll."""
     first_s = _FIRST_DEADLINE_S + _FIRST_DEADLINE_SHARE * period_s
-    return max(first_s, _LAST_DEADLINE_SHARE * period_s * has_met)
+    return max(first_s, _LAST_DEADLINE_SHARE * period_s * has_contact)
 
 
 def find_free_start_s(spans: Iterable[Span], period_s: float) -> float:

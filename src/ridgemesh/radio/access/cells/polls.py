@@ -80,7 +80,7 @@ class Poller:
         self._has_beacon = self._has_backlog = self._may_continue = self._confirms = False
 
     @property
-    def _has_met(self) -> bool:
+    def _has_contact(self) -> bool:
         return self._poll_count > self._failure_count
 
     @property
@@ -164,13 +164,13 @@ class Poller:
     def _finish_exchange(self, child: ChildLink, now_s: float) -> None:
         station, duration_s = self._station, min(now_s - self._started_s, child.interval_s)
         station.load.record_visit(duration_s, self._payload_s, station.period_s, now_s)
-        if self._has_met:  # A visit that was too short moves the next appointment away.
+        if self._has_contact:  # A visit that was too short moves the next appointment away.
             if backlog_bytes := min(child.backlog_bytes + self._omitted_bytes, BACKLOG_BYTES_MAX):
                 duration_s += station.timing.get_airtime_s(backlog_bytes)
             child = child._replace(duration_s=child.duration_s + MEAN_GAIN * (duration_s - child.duration_s))
         if self._poll_count:
             lag_s = child.lag_s if child.miss_count else max(child.interval_s - self._interval_s, 0)
-            miss_count = min(child.miss_count + (not self._has_met), 255)
+            miss_count = min(child.miss_count + (not self._has_contact), 255)
             child = child._replace(interval_s=self._interval_s, lag_s=lag_s, miss_count=miss_count)
         child = child._replace(due_s=child.due_s + child.interval_s)
         self._children.put_record(child.skip_appointments(now_s - child.interval_s))
@@ -178,8 +178,8 @@ class Poller:
 
     def _send_poll(self, child: ChildLink, frequency: int, departure_s: float, now_s: float) -> bytes | None:
         station, timing = self._station, self._station.timing
-        interval_s = self._interval_s if self._has_met else child.interval_s
-        deadline_s = child.due_s + compute_deadline_s(interval_s, self._has_met)
+        interval_s = self._interval_s if self._has_contact else child.interval_s
+        deadline_s = child.due_s + compute_deadline_s(interval_s, self._has_contact)
         last_end_s = min(
             deadline_s - timing.latency_max_s - _DEADLINE_MARGIN_S, departure_s - timing.exchange_s
         )
@@ -260,10 +260,10 @@ class Poller:
         """Decide what may follow a poll with `payload_bytes`, and return its grant."""
         timing = self._station.timing
         end_s = now_s + timing.get_airtime_s(POLL_HEADER_BYTES + payload_bytes) + TRANSMIT_JITTER_S
-        deadline_s = child.due_s + compute_deadline_s(self._interval_s, has_met=True)
+        deadline_s = child.due_s + compute_deadline_s(self._interval_s, has_contact=True)
         next_end_s = end_s + timing.exchange_s
-        takes_packets = not self._has_met or (self._may_continue and child.backlog_bytes > 0)
-        expected_bytes = child.backlog_bytes + child.mean_response_bytes * (not self._has_met)
+        takes_packets = not self._has_contact or (self._may_continue and child.backlog_bytes > 0)
+        expected_bytes = child.backlog_bytes + child.mean_response_bytes * (not self._has_contact)
         response_s = timing.get_airtime_s(
             round(min(expected_bytes, child.limit_bytes))
         ) - timing.get_airtime_s(0)
@@ -273,7 +273,7 @@ class Poller:
             and self._poll_count + 1 < _POLL_COUNT_MAX
             and (self._has_backlog or (takes_packets and not is_full))
             and (
-                not (self._has_met or payload_bytes)
+                not (self._has_contact or payload_bytes)
                 or next_end_s < self._children.find_next_child(child.address)[0] + _DELAY_MAX_S
             )
         )
@@ -296,7 +296,7 @@ class Poller:
         return not (self._has_spare_time or child.miss_count)
 
     def _estimate_demand_bytes(self, child: ChildLink) -> int:
-        if self._has_met:  # The child has just reported its backlog.
+        if self._has_contact:  # The child has just reported its backlog.
             return child.backlog_bytes
         if self._uses_probe(child):
             return BACKLOG_BYTES_MAX

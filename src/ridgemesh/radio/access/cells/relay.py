@@ -287,7 +287,7 @@ class RelayCellAccess(SwitchingAccess):
             self._set_parent(0, now_s)
         super()._start_search(now_s)
 
-    def _improvise_plan(self, parent: int, header: CellHeader | CellAnnouncement) -> RelayPlan:
+    def _create_fallback_plan(self, parent: int, header: CellHeader | CellAnnouncement) -> RelayPlan:
         """Return a plan of version 0, on a frequency that neither contention nor a known neighbor uses."""
         context, mask = self._parts.context, self._heard_frequency_mask
         frequencies = [
@@ -309,7 +309,7 @@ class RelayCellAccess(SwitchingAccess):
         )
 
     def _join_parent(self, parent: int, header: CellHeader, now_s: float) -> None:
-        plan = self._get_due_plan() or self._improvise_plan(parent, header)
+        plan = self._get_due_plan() or self._create_fallback_plan(parent, header)
         if parent != plan.parent:
             children = tuple(visit for visit in plan.children if visit.child != parent)
             plan = plan._replace(
@@ -392,7 +392,7 @@ class RelayCellAccess(SwitchingAccess):
         if sender == self._parts.router.parent and (
             plan is None or (plan.is_withdrawal and self._is_plan_due)
         ):
-            self.install_plan(plan := self._improvise_plan(sender, header), now_s)
+            self.install_plan(plan := self._create_fallback_plan(sender, header), now_s)
         if plan and plan.parent == sender:  # This relay may have missed the share with its parent's move.
             self._store_plan(plan._replace(parent_frequency=header.frequency))
         if plan and (plan.is_standby or plan.parent == sender):

@@ -217,6 +217,6 @@ class VisitingCellAccess(HandheldCellAccess):
         else:
             self._start_search(now_s)
 
-    def _attach(self, relay: int, now_s: float) -> None:
+    def _attach_to_relay(self, relay: int, now_s: float) -> None:
         self.side.end_visit(now_s)
-        super()._attach(relay, now_s)
+        super()._attach_to_relay(relay, now_s)

@@ -103,7 +103,7 @@ class Visitor:
         self.is_visiting, self._started_s, self._poll = True, now_s, None
         self._payload_s = self._sent_bytes = 0
         self._silent_count += 1
-        self._end_s = self.due_s + compute_deadline_s(self._station.period_s, has_met=False)
+        self._end_s = self.due_s + compute_deadline_s(self._station.period_s, has_contact=False)
         self._station.modem.change_frequency(self.frequency, now_s)
 
     def record_parent_frame(self, margin_db: float | None) -> None:
@@ -130,16 +130,16 @@ class Visitor:
             self._join_s = (
                 start_s + slot_s * min(index, header.slot_count) + gap_s * (index >= header.slot_count)
             )
-        elif self._has_met or start_s + header.slot_count * slot_s + _POLL_WAIT_MIN_S > self._end_s:
+        elif self._has_contact or start_s + header.slot_count * slot_s + _POLL_WAIT_MIN_S > self._end_s:
             self._end_s = now_s
 
     def receive_other_poll(self, now_s: float) -> None:
         """A parent finishes one exchange before it starts another."""
-        if self._has_met:
+        if self._has_contact:
             self._end_s = now_s
 
     @property
-    def _has_met(self) -> bool:
+    def _has_contact(self) -> bool:
         """Whether the current or last visit has had a poll."""
         return self._polled_s > self._started_s
 
@@ -195,7 +195,7 @@ class Visitor:
         self.is_visiting = self._is_joining = False
         self._join_s = math.inf
         self.due_s += station.period_s
-        self._skip_past_visits(now_s - compute_deadline_s(station.period_s, has_met=False))
+        self._skip_past_visits(now_s - compute_deadline_s(station.period_s, has_contact=False))
         return None
 
     def _send_update(self, poll: PollHeader, now_s: float) -> bytes | None:
@@ -244,7 +244,7 @@ class Visitor:
         # The next poll may be a long one that is lost, and a probe then follows it.
         timeout_s = timing.get_airtime_s(len(data)) + timing.get_airtime_s(timing.frame_bytes_max)
         self._end_s = min(
-            self.due_s + compute_deadline_s(station.period_s, has_met=True),
+            self.due_s + compute_deadline_s(station.period_s, has_contact=True),
             now_s + timeout_s + _PROBE_EXCHANGE_COUNT * timing.exchange_s,
         )
         if not (poll.may_continue and (poll.has_backlog or backlog_bytes)):

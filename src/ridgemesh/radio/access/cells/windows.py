@@ -10,10 +10,7 @@ from ridgemesh.radio.access.cells.load import Activity
 from ridgemesh.radio.access.cells.packets import Candidate, estimate_answer_bytes, measure_bytes
 from ridgemesh.radio.access.cells.requests import RequestQueue
 from ridgemesh.radio.access.cells.station import Station, measure_beacon_bytes
-from ridgemesh.radio.access.cells.timing import (
-    BACKOFF_SLOT_COUNT,
-    CELL_HEADER_BYTES,
-)
+from ridgemesh.radio.access.cells.timing import BACKOFF_SLOT_COUNT, CELL_HEADER_BYTES
 from ridgemesh.radio.link.layer import needs_ack
 from ridgemesh.radio.link.queue import REPEATED_FLAG, EntryState, QueueEntry, compute_age_s
 from ridgemesh.radio.tables import AddressTable
@@ -72,7 +69,7 @@ class _WeakHandheld(NamedTuple):
     """A handheld that confirms each proof in its own slot, which is cheaper than its likely inquiries."""
 
     address: int
-    owes_confirmation: bool = False
+    is_confirmation_due: bool = False
 
 
 def measure_packet_wait_s(entries: list[QueueEntry], now_s: float) -> float:
@@ -115,7 +112,7 @@ class CellServer:
     def repeat_unconfirmed_proofs(self, now_s: float) -> None:
         """Call this when the slots of the last frame's grants have been received."""
         for handheld in self._weak_handhelds:
-            if handheld.owes_confirmation:
+            if handheld.is_confirmation_due:
                 self._weak_handhelds.put_record(_WeakHandheld(handheld.address))
                 self._station.link.repeat_proofs(
                     handheld.address, now_s - self.sent_s + _STAMP_ERROR_S, now_s
@@ -253,7 +250,7 @@ class CellServer:
         ]
         if is_added := budget.add_item(candidate.size_bytes, handhelds, 0):
             for handheld in handhelds:
-                self._weak_handhelds.put_record(_WeakHandheld(handheld, owes_confirmation=True))
+                self._weak_handhelds.put_record(_WeakHandheld(handheld, is_confirmation_due=True))
         return is_added
 
     def _create_header(
@@ -309,7 +306,7 @@ class CellServer:
         for item in selected:
             if not needs_ack(item.entry) and item.entry.attempt_count in (0, _CONFIRMED_ATTEMPT_COUNT):
                 for handheld in dict.fromkeys(list_recipients(item.hop.packet)):
-                    if not ((weak := self._weak_handhelds.get_record(handheld)) and weak.owes_confirmation):
+                    if not ((weak := self._weak_handhelds.get_record(handheld)) and weak.is_confirmation_due):
                         link.feedback.add_indication(handheld, keeps_acks=True)
         link.record_attempts(
             [self._prepare_attempt(item.entry) for item in selected],
