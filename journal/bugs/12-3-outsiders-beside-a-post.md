@@ -14,7 +14,7 @@ hears both trees merges their timebases, with a nonce at each step, and never le
 Two designs were rejected without being built. Trying the other tree after a timeout fails for proofs and link packets, which nobody repeats, and for outsiders
 on both hubs. Moving to the other tree for a while would make the handheld miss orders.
 
-**Test:** `tests/radio/test_separate_hubs.py` and `tests/radio/test_command_reach.py`. On ten further seeds of the 15 simulated cases, 149 of 150 runs met the
+**Test:** `tests/radio/routing/test_separate_hubs.py` and `tests/radio/routing/test_command_reach.py`. On ten further seeds of the 15 simulated cases, 149 of 150 runs met the
 test's deadlines. In the other, two relays fell back to the other tree under load, and the last proof took between 750 and 900 s.
 In three runs on real processes, outsiders on both hubs proved a text within 21 to 80 s. With 0.3.0, one had not after 200 s.
 

@@ -11,6 +11,6 @@ to all packets.
 **Fix:** A beacon counts as a route to a coordinator only after 136 s of uptime, and an emergency ends the hold-down. A handheld changes its timebase for such a
 route. `12-3-outsiders-beside-a-post.md` describes how packets reach outsiders.
 
-**Test:** `tests/radio/test_command_reach.py`. On real processes, the SOS took 2 s and 166 s, and the outsider proved the emergency.
+**Test:** `tests/radio/routing/test_command_reach.py`. On real processes, the SOS took 2 s and 166 s, and the outsider proved the emergency.
 
 **Cost:** None that remains.

@@ -8,6 +8,6 @@
 
 **Fix.** Each READY earns the wait for one that does not come, up to 20 (`radio/access/modem.py`). Clearing the flag at the first timeout was rejected: a modem that does report, and is only delayed by a busy channel, would then get frames too early.
 
-**Test.** `test_node_stops_waiting_for_ready_that_no_longer_comes` in `tests/radio/test_modem_backlog.py`. The first case passes on real processes.
+**Test.** `test_node_stops_waiting_for_ready_that_no_longer_comes` in `tests/radio/access/test_modem_backlog.py`. The first case passes on real processes.
 
 **Cost.** Each such byte still delays one frame by 15 s.

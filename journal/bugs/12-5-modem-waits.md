@@ -21,6 +21,6 @@ A limit below the 120 s that the expected failure demands gains under 1% in smal
 That promise outranks latency, so `test_confirmation_or_a_low_level_ends_the_deferral` is right to require a long deferral. The limit stays at 600 s, because 300 s is too close to the first reports.
 An earlier trial of 150 s on ten of the small districts gained nothing either. A fix needs a modem that reports its queue, or transmit slots that the gateway assigns.
 
-**Test:** `tests/radio/test_deferral_limit.py`, an expected failure.
+**Test:** `tests/radio/access/test_deferral_limit.py`, an expected failure.
 
 **Cost:** None.

@@ -9,6 +9,6 @@ the proof timeout of 58 to 75 s. Also, a root without an uplink never turned a w
 
 **Fix:** A message that its recipient acknowledged without a proof is repeated once after the acknowledgement timeout. The root turns its waiting packets.
 
-**Test:** `tests/radio/test_first_contact.py`, the first two tests. Simulated only: 10 of 400 starts took 76 to 199 s before, and the slowest now takes 31 s.
+**Test:** `tests/radio/routing/test_first_contact.py`, the first two tests. Simulated only: 10 of 400 starts took 76 to 199 s before, and the slowest now takes 31 s.
 
 **Cost:** One more frame if the recipient cannot prove the message.

@@ -8,7 +8,7 @@
 
 **Fix:** It first solicits the sender, and requires the nonce.
 
-**Test:** `tests/radio/test_first_contact.py`, `test_handheld_with_a_working_relay_joins_a_gateway_but_not_its_recording`. The finder's script passes on real
+**Test:** `tests/radio/routing/test_first_contact.py`, `test_handheld_with_a_working_relay_joins_a_gateway_but_not_its_recording`. The finder's script passes on real
 processes.
 
 **Cost:** A solicitation and a beacon before such a handheld joins a real gateway.

@@ -10,6 +10,6 @@
 routine retries go last. The same holds for an unreachable handheld. The test failed on 40 of 40 seeds before, on 11 without the change to the classes, and on
 none now.
 
-**Test:** `tests/radio/test_silent_child.py`. The finder's script passes on real processes.
+**Test:** `tests/radio/routing/test_silent_child.py`. The finder's script passes on real processes.
 
 **Cost:** A child that is unheard for 60 s while frames fail is given up sooner, and its queued packets are left to their senders.

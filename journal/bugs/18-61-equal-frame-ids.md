@@ -8,6 +8,6 @@
 
 **Fix:** A node pads a frame whose id another queued packet has. A match with another node's frame remains possible, and is left to the sender's retry.
 
-**Test:** Seed 138 in `tests/radio/test_route_recovery.py`. Simulated only.
+**Test:** Seed 138 in `tests/radio/routing/test_route_recovery.py`. Simulated only.
 
 **Cost:** Two bytes in such a frame.

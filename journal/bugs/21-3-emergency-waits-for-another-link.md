@@ -9,5 +9,5 @@
 **Fix.** It holds the first fragment, which does, and only for that link's round-trip packet. Reassembly accepts any order.
 Letting every emergency pass routine round-trip packets was rejected: one that joins a routine text's new link would be ignored again.
 
-**Test.** `test_emergency_waits_only_for_the_round_trip_packet_of_its_own_link` in `tests/radio/test_link_layer.py` fails without the fix.
+**Test.** `test_emergency_waits_only_for_the_round_trip_packet_of_its_own_link` in `tests/radio/link/test_layer.py` fails without the fix.
 With the finder's scripts, the emergency took 2.7 and 7.2 s under the duty cycle, and 2.4 to 4.8 s in 16 rounds after a fade.

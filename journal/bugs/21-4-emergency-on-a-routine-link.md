@@ -9,4 +9,4 @@ Before [21.2](21-2-message-overtakes-link-handshake.md), it had not arrived afte
 
 **Open.** No fix was tried, for lack of time. The queue would have to raise that packet's priority at each hop.
 
-**Test.** `test_emergency_behind_a_queued_handshake_may_use_the_airtime_reserve` in `tests/radio/test_link_layer.py` is an expected failure.
+**Test.** `test_emergency_behind_a_queued_handshake_may_use_the_airtime_reserve` in `tests/radio/link/test_layer.py` is an expected failure.

@@ -9,6 +9,6 @@
 **Fix:** A packet for a handheld postpones no update unless a root acknowledged it. If it went through another relay, an update follows within 120 s. A first
 version also sent that update without any uplink, which delayed messages between valleys in `test_adjacent_valleys_exchange_messages_without_their_uplinks`.
 
-**Test:** `tests/radio/test_registration.py`, the first two tests. Both scripts pass on real processes.
+**Test:** `tests/radio/routing/test_registration.py`, the first two tests. Both scripts pass on real processes.
 
 **Cost:** One update for each change of relay that only teammates' packets show, and one every two hours for a handheld that writes only to teammates.

@@ -14,7 +14,7 @@ In the other runs, the six waiting fragments left back to back and collided with
 outsiders' packets before the first proof could reset it. The first four attempts to a relay that answers are now exempt from it. Seeds 0 to 199 then had 1
 failure instead of 8, and seeds 200 to 399 none. `18-61-equal-frame-ids.md` has the cause of that one.
 
-**Test:** `tests/radio/test_route_recovery.py`. The finder's script passes on real processes.
+**Test:** `tests/radio/routing/test_route_recovery.py`. The finder's script passes on real processes.
 
 **Cost:** Paging requests in beacons. A packet for an absent handheld stays queued for up to 300 s. A flood for a handheld behind a relay can take
 up to four transmissions of each admitted packet.

@@ -11,6 +11,6 @@ nobody answered.
 gateway that resumes tells the coordinators, which resend what is pending. A reply that arrives before the update is still dropped, because the gateway may
 neither guess nor queue. Handhelds without an outsider contact keep the long window, and members repeat their replies to those.
 
-**Test:** `tests/radio/test_registration.py`, the last two tests. Simulated only: the contact is restored within 40 s of the boot.
+**Test:** `tests/radio/routing/test_registration.py`, the last two tests. Simulated only: the contact is restored within 40 s of the boot.
 
 **Cost:** One update of 2 more bytes at each path change of such a handheld. A contact that is restored in this way counts for another 30 minutes.

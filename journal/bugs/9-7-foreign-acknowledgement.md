@@ -8,6 +8,6 @@
 
 **Fix:** The ids of a waiting packet expire after 70 s, the lifetime of an acknowledgement. A match within those 70 s remains possible.
 
-**Test:** `tests/radio/test_registration.py`, `test_acknowledgement_matches_only_a_recent_frame`. Simulated only.
+**Test:** `tests/radio/routing/test_registration.py`, `test_acknowledgement_matches_only_a_recent_frame`. Simulated only.
 
 **Cost:** A later acknowledgement costs one more attempt.

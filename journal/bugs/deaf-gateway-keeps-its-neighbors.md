@@ -36,7 +36,7 @@ In the first five minutes, before the silence is evidence, they have 26% and 58%
 
 At af92fe7c, on the unseen seeds 6110 and 6111 with `--duration 1200`, 99.0% and 94.6% were on time, against 99.0% and 100% with the gateway off. Neither district is overloaded by that loss, so this does not show that the hard case has improved.
 
-**Test.** `tests/radio/test_estimator.py`.
+**Test.** `tests/radio/link/test_estimator.py`.
 
 **Still open.** A gateway that boots with a failed receiver, or still hears its nearest handhelds, keeps its cost, so each handheld loses a frame or two there. One that still hears a relay is neither flagged nor named. One without a relay in range cannot be named.
 In a dense district, the silence must outlast a beacon interval of up to 17 minutes.

@@ -7,7 +7,7 @@ The crowd had 9 reports, the dense district 95, and the loss of all uplinks 2. T
 
 | Case | Cause | Fix | Test |
 | --- | --- | --- | --- |
-| Crowd; dense | Hidden senders kept the carrier busy. After 15 s without READY the node wrote another frame, until the modem dropped them. | The node flushes the modem before the timeout ends. | `tests/radio/test_modem_flush.py` |
+| Crowd; dense | Hidden senders kept the carrier busy. After 15 s without READY the node wrote another frame, until the modem dropped them. | The node flushes the modem before the timeout ends. | `tests/radio/access/test_modem_flush.py` |
 | Dense: 68 reports at exactly 600 s | The gateway's limits are in bytes, and assume that 1,900 bytes leave in a minute or two. It got a frame every 30 to 60 s. | It defers members' routine replies while one has waited 120 s. | `test_starved_gateway_defers_routine_replies_behind_a_backlog` |
 | Uplinks lost | A `SenderLookup` had a whitelist entry of 5 to 10 minutes. The uplink failed as it left, and the announce came after 20. | The entry lasts 30 minutes, and a flag ends it with the answer. | `test_answer_to_a_sender_lookup_is_admitted_for_30_minutes` |
 | Uplinks lost | No drop. One gateway deferred a reply, the handheld moved, and its new gateway queued the reply. A search then reached the first gateway, and the checker forgot the queued copy. | None in the product. The checker now keeps that copy. | `tests/testbed/checker/test_replies.py` |

@@ -114,7 +114,7 @@ class OutsiderTransfer:
         return packets
 
     def schedule_repair(self, prefix: bytes) -> float | None:
-        """Return when to repeat the last attempt, on the first report that its `prefix` may have been lost."""
+        """Return when to repeat the last attempt, on the first report that its `prefix` may be lost."""
         if self._reply_address is None or not self._reply_address.startswith(prefix):
             return None
         self._reply_address, self._repair_at_s = None, self._attempted_at_s + _REPAIR_DELAY_S
