@@ -125,6 +125,17 @@ The largest library module, that of `cryptography`, takes 1.4 MB, and no other t
 
 Even together they would not bring an endpoint to 20 MB, so the target is still missed on gateways and endpoints.
 
+Cells, custody and certificates have since added to every role. This is `VmRSS` in thousands of kB, of one unconnected node 5 s after its start, with Python 3.11:
+
+| Commit | Relay | Gateway | Handheld | Coordinator |
+| --- | --- | --- | --- | --- |
+| d6b62f8c | 37.2 | 38.9 | 44.4 | 44.2 |
+| Before 78e548cf | 41.8 | 44.1 | 48.3 | 49.9 |
+| 78e548cf | 39.5 | 41.6 | 48.3 | 49.9 |
+
+Routers had imported SQLite and the message store for one constant. The test for optional modules missed that, because its node exits before it imports its role.
+A coordinator still imports the whole radio for three constants of the planner. Moving one of them saved 0.6 MB in a trial.
+
 ## Time of the quick tests
 
 `pytest -n 2` ran pinned to two cores, once at each commit, on a busy machine.
