@@ -130,7 +130,9 @@ class Controller:
             messages = connection.receive_messages()
             match await anext(messages, None):
                 case [ShardMessageType.JOIN, _, digest] if digest != self._plan.digest:
-                    connection.send_message(ShardMessageType.REFUSE, "its scenario or --shards differs")
+                    connection.send_message(
+                        ShardMessageType.REFUSE, "its scenario, --shards, --breakdown or radio options differ"
+                    )
                 case [ShardMessageType.JOIN, index, _] if index in self._shards:
                     connection.send_message(ShardMessageType.REFUSE, "that shard has already joined")
                 case [ShardMessageType.JOIN, index, _]:
