@@ -35,7 +35,7 @@ def test_later_texts_precede_bulk_packets(mesh, is_upward):
     ]
     texts = [create_packet(mesh, is_upward, index.to_bytes(40), is_bulk=False) for index in range(3)]
     assert all(map(sender.send_packet, bulk_packets + texts))
-    mesh.advance_time(480)
+    mesh.advance_time(240)
     received = [packet for packet in recipient.packets if packet in bulk_packets + texts]
     assert sorted(received[:3]) == sorted(texts) and sorted(received[3:]) == sorted(bulk_packets)
 
