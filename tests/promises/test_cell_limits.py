@@ -3,7 +3,7 @@
 from dataclasses import replace
 
 import pytest
-from support.simulation import create_chain, create_simulation
+from support.simulation import Simulation, create_chain, create_simulation
 
 from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.node.planning.messages import PlanOrder, encode_order
@@ -65,3 +65,23 @@ def test_relay_refuses_a_share_that_its_parent_has_forged():
     forger.host.schedule_timer()
     district.advance_time(60)
     assert victim.node.radio.plan is None
+
+
+@pytest.mark.slow
+@expect_failure("a solicitation is not aimed at an access window, so a busy cell's relay can miss each one")
+def test_restarted_relay_joins_the_busy_cell_that_it_has_found():
+    sizes = {"relays": 3, "gateways": 1, "handhelds": 24, "coordinators": 1, "outsiders": 0}
+    document = generate_scenario(
+        replace(OPTIONS, seed=7441, warmup=300, duration=1500, drain=600, load=2000, **sizes)
+    )
+    document["backbone"] = document["backbone"] | {"destinations": 200, "announces_per_s": 0.1}
+    document["events"] = [event for event in document["events"] if event["type"] != "announce_burst"]
+    simulation = Simulation(parse_scenario(document))
+    simulation.advance_time(700)
+    relay, modes = simulation.relays[0], []
+    simulation.crash_node(relay)
+    simulation.restart_node(relay)
+    for _ in range(24):
+        simulation.advance_time(5)
+        modes.append(relay.get_node_status()["radio"]["cell"]["mode"])
+    assert "cell" in modes[modes.index("solicitation") :]
