@@ -31,7 +31,7 @@ The last has no fix within the design. That coordinator has heard neither a peer
 - The countermand of a second coordinator does not reach its set-up, like the broadcast above.
 - With a misspelled `position.report_to`, the script waits for a report, and the node sends none. An adapted copy confirms that `command` gets nothing, and that the status names the error.
 - **One found a wrong answer.** With a clock that is a day slow and only 2D fixes, an SOS's position has the slow clock's time, and so has a report that it overtakes. With 3D fixes, all times are exact.
-  d6b62f8c trusted the time of any fix, and passed. That trust was removed on purpose, because a receiver's first 2D fix can have a wrong time. It is now a known issue (`before_the_first_3d_fix`).
+  d6b62f8c trusted the time of any fix, and passed. That trust was removed on purpose, because a receiver's first 2D fix can have a wrong time. Such a time now dates an SOS, as it does the reports, until a trusted one arrives. It still expires no message.
 
 ## Files as users save them
 

@@ -32,7 +32,6 @@ def test_slow_clock_does_not_age_the_fix_of_an_sos(delay_s):
     assert SosService(recipient.messenger).get_alert(notice_id).state == "cancelled"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the time of a 2D fix confirms no clock")
 def test_slow_clock_does_not_age_an_sos_before_the_first_3d_fix():
     network = MemberNetwork(2)
     sender, recipient = network.endpoints
@@ -46,3 +45,18 @@ def test_slow_clock_does_not_age_an_sos_before_the_first_3d_fix():
     network.advance_time(30)
     (newest,) = list_newest_positions(recipient.store)
     assert (newest.location.lat, newest.fixed_at_s) == (47, fix_time_s)
+
+
+def test_wrong_time_of_a_2d_fix_yields_to_a_trusted_time_and_expires_no_message():
+    network = MemberNetwork(2)
+    sender, recipient = network.endpoints
+    sender.reboot_host()
+    sender.has_route, clock = False, sender.messenger.context.clock
+    message = sender.send_message(recipient, "Segment 3 clear", expiry_s=600)
+    wrong_fix = {"fix_time_s": network.get_utc_s() + 86_400, "is_fix_current": True}
+    sender.send_message(recipient, Location(46, 7), **wrong_fix)
+    network.advance_time(30)
+    assert sender.store.get_outbox_message(message.message_id).status == "pending"
+    sender.messenger.confirm_clock(network.get_utc_s(), network.now_s)
+    sender.send_message(recipient, Location(46, 7), **wrong_fix)
+    assert clock.estimate_utc_s() == network.get_utc_s()

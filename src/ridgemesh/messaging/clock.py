@@ -54,6 +54,7 @@ class SteadyClock:
         self._are_offsets_saved = False
         self.gateway_heard_s = math.inf  # The steady time at which a coordinator's process first heard one.
         self._gps_offset_s = -math.inf  # The time of the GPS receiver minus the steady time.
+        self._is_gps_time_trusted = False
         if host is None:
             return
         checkpoint = read_checkpoint(store)
@@ -70,8 +71,10 @@ class SteadyClock:
         self._mesh_offsets_s.setdefault(self._boot_start_s, {})
         self.save_checkpoint()
 
-    def record_gps_time(self, gps_time_s: float) -> None:
-        self._gps_offset_s = gps_time_s - self.get_steady_s()
+    def record_gps_time(self, gps_time_s: float, is_trusted: bool = True) -> None:
+        """Until a time `is_trusted`, that of any current fix is used, as it is for the position reports."""
+        if is_trusted or not self._is_gps_time_trusted:
+            self._gps_offset_s, self._is_gps_time_trusted = gps_time_s - self.get_steady_s(), is_trusted
 
     def estimate_utc_s(self) -> float:
         """Return the wall time, or the GPS time if that is later. A recipient corrects a fast clock."""

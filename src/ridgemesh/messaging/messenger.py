@@ -161,6 +161,8 @@ class Messenger:
             content, is_point = _describe_point(content), False
         position, fix_age_s = None, 0 if is_fix_current else fix_age_s
         if isinstance(content, Location) and not is_point:
+            if is_fix_current and fix_time_s is not None:
+                self._clock.record_gps_time(fix_time_s, is_trusted=False)
             records = self._members.records
             position = records.create_position_report(content, is_emergency, fix_time_s, fix_age_s)
         if is_lxmf:

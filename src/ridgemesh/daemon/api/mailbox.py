@@ -237,6 +237,8 @@ class Mailbox:
         with self.open_submission() as now_s:
             if request.get("is_gps_time"):
                 self.messenger.confirm_clock(time_s, now_s)
+            elif request.get("is_fix_current"):
+                self.messenger.context.clock.record_gps_time(time_s, is_trusted=False)
             handle_fix(recipient, location, time_s, age_s, now_s)
         return True
 
