@@ -17,7 +17,7 @@ Each file records one design decision: the problem, the options with their numbe
 | Outsiders | [outsider-airtime](outsider-airtime.md), [outsider-replies](outsider-replies.md) |
 | Envelopes, proofs and storage | [member-envelope](member-envelope.md), [aggregate-proofs](aggregate-proofs.md), [shared-proofs](shared-proofs.md), [end-to-end-retries](end-to-end-retries.md), [order-and-clocks](order-and-clocks.md), [database-recovery](database-recovery.md) |
 | The incident | [command](command.md), [incident-log](incident-log.md), [command-log](command-log.md), [command-cost](command-cost.md), [incident-record](incident-record.md), [sos](sos.md), [versioned-records](versioned-records.md), [notices](notices.md), [field-work](field-work.md), [group-broadcast](group-broadcast.md), [large-groups](large-groups.md), [command-regressions](command-regressions.md) |
-| Dead zones | [dead-zones](dead-zones.md) |
+| Dead zones | [dead-zones](dead-zones.md), [dead-zones-in-cells](dead-zones-in-cells.md) |
 | The search | [track-reports](track-reports.md), [segments](segments.md), [live-feeds](live-feeds.md), [two-day-trial](two-day-trial.md) |
 | Membership | [certificates](certificates.md), [certificates-by-default](certificates-by-default.md), [key-replacement](key-replacement.md), [forks-and-duplicates](forks-and-duplicates.md), [update-channel](update-channel.md) |
 | Operation | [diagnosis](diagnosis.md), [failure-visibility](failure-visibility.md), [first-use](first-use.md), [phone-https](phone-https.md) |

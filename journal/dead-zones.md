@@ -163,11 +163,13 @@ That this message had expired is inferred, because the trace has no lifetimes. A
 
 An expired message now stays stored for 600 s, without further retries, so that it admits the proof of its last attempt. A later proof is still discarded.
 At 4027f03f, the longer run of seed 6501 proved all 1,210 messages without a violation, with medians of 21, 265 and 1,882 s.
+A pair at 09668550 confirms the cause. With a retention of 0 s, gateway08 again drops the proof of the bundle that it forwarded at 13,995.90 s. With 600 s there is no violation.
 
 ## Open
 
 - **Canyon teams cost others.** In `canyons` on the tuned seed 4011, 56% pass through one handheld in time, 19 of 20 SOS, and 40 of 533 other messages are late. That is no clear gain over the 62 of 1,077 above.
   In `canyons-cells`, 34, 11 and 193 of about 2,000 others were late. Seed 6505 had 3 without custody, which then carries none of the canyons' fifth of the load.
 - **In cells, the rim alternates** between its cell and the side frequency. At 1.4 times the load, a message spent a mean of 16 s to the rim, 30 s up, 17 s down and 23 s back, and one busy member saturates a middle handheld.
+  [A later entry](dead-zones-in-cells.md) shortens the first and last of these.
 - Both would gain most from fewer proofs of 103 bytes: positions from a canyon could share one, as track reports do.
 - [Known issues](../docs/known-issues.md#dead-zones) has the limits.
