@@ -24,6 +24,8 @@ An adapted script that still passes with the bug proves nothing, so the last col
 
 The last has no fix within the design. That coordinator has heard neither a peer nor a gateway, so its wall clock is the only evidence of the order.
 
+At 7bd381a7, after the last planned change to cells, the 168 unchanged scripts and the 11 adapted copies all passed, in one run each on a loaded machine.
+
 ## Further triggers
 
 24 runs used the scripts' options, such as a restart, a stock hub or another damaged page, and 21 passed.
