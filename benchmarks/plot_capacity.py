@@ -15,7 +15,7 @@ TITLE = "Percent of messages proven within 120 s"
 
 
 def parse_series(markdown: str) -> dict[str, list[DataPoint]]:
-    """Return the percentages of each row by load. The loads are in the header, after "Messages/h"."""
+    """Return the percentages of each row by load, without empty cells. The header has the loads."""
     series, loads = {}, []
     for line in markdown.splitlines():
         label, *cells = (cell.strip() for cell in line.strip("|").split("|"))
@@ -25,6 +25,7 @@ def parse_series(markdown: str) -> dict[str, list[DataPoint]]:
             series[label.removeprefix(ROW_PREFIX)] = [
                 DataPoint(load, float(cell.removesuffix("%")))
                 for load, cell in zip(loads, cells, strict=True)
+                if cell
             ]
     return series
 

@@ -9,7 +9,7 @@ Each file records one design decision: the problem, the options with their numbe
 | Formats and code | [formats](formats.md), [traffic-classes](traffic-classes.md), [releases](releases.md), [code-structure](code-structure.md), [validation-and-http](validation-and-http.md), [text-compression](text-compression.md) |
 | Channel access on one frequency | [contention](contention.md), [contention-model](contention-model.md), [contention-recovery](contention-recovery.md), [busy-channel](busy-channel.md), [overload](overload.md), [late-backlog](late-backlog.md), [needless-control](needless-control.md), [emergency-windows](emergency-windows.md), [emergency-latency](emergency-latency.md), [bursts-and-large-trees](bursts-and-large-trees.md), [starved-links](starved-links.md), [dense-stability](dense-stability.md), [dense-turns](dense-turns.md), [capacity-cost-of-0-5-0](capacity-cost-of-0-5-0.md) |
 | Schedules on one frequency, which lost | [channel-schedule](channel-schedule.md), [field-schedule](field-schedule.md), [schedule-repair](schedule-repair.md), [schedule-robustness](schedule-robustness.md), [direct-slots](direct-slots.md), [study-on-demand-grants](study-on-demand-grants.md), [study-slot-reservation](study-slot-reservation.md), [earlier-runs](earlier-runs.md) |
-| Cells on several frequencies | [scheduled-cells](scheduled-cells.md), [cell-scheduler](cell-scheduler.md), [cell-deadlines](cell-deadlines.md), [cell-overload](cell-overload.md), [measured-traffic](measured-traffic.md), [aligned-cells](aligned-cells.md), [loss-by-length](loss-by-length.md), [capacity-on-unseen-districts](capacity-on-unseen-districts.md), [cell-planning](cell-planning.md), [cells-by-default](cells-by-default.md), [frequencies](frequencies.md), [sx126x](sx126x.md), [study-scheduled-cells](study-scheduled-cells.md); the studies that lost: [study-fewer-bytes](study-fewer-bytes.md), [study-frequency-contention](study-frequency-contention.md) |
+| Cells on several frequencies | [scheduled-cells](scheduled-cells.md), [cell-scheduler](cell-scheduler.md), [cell-deadlines](cell-deadlines.md), [cell-overload](cell-overload.md), [measured-traffic](measured-traffic.md), [aligned-cells](aligned-cells.md), [loss-by-length](loss-by-length.md), [capacity-on-unseen-districts](capacity-on-unseen-districts.md), [final-figures](final-figures.md), [cell-planning](cell-planning.md), [cells-by-default](cells-by-default.md), [frequencies](frequencies.md), [sx126x](sx126x.md), [study-scheduled-cells](study-scheduled-cells.md); the studies that lost: [study-fewer-bytes](study-fewer-bytes.md), [study-frequency-contention](study-frequency-contention.md) |
 | Routing | [radio-routing](radio-routing.md), [field-routing](field-routing.md), [routing-headroom](routing-headroom.md), [sequence-numbers](sequence-numbers.md), [peer-time](peer-time.md), [radio-replay-protection](radio-replay-protection.md) |
 | Modems and sites | [modems](modems.md), [modem-backlog](modem-backlog.md), [duty-cycle](duty-cycle.md), [tnc-encapsulation](tnc-encapsulation.md), [site-planning](site-planning.md) |
 | The gateway | [boundary-filter](boundary-filter.md), [object-memory](object-memory.md), [conditions-on-replies](conditions-on-replies.md), [overload-admission](overload-admission.md), [two-way-progress](two-way-progress.md), [evicted-copies](evicted-copies.md), [gateway-failover](gateway-failover.md), [handheld-paths](handheld-paths.md), [fault-recovery](fault-recovery.md) |
