@@ -13,7 +13,9 @@ from support.cells import (
 from support.radio_mesh import RadioMesh
 
 from ridgemesh.core.ports import RadioParameters
+from ridgemesh.core.radio_packet import UPLINK_ADDRESS, Packet, PacketKind
 from ridgemesh.radio.wire.cell_headers import CellHeader
+from ridgemesh.radio.wire.frame import Hop, parse_frame
 from ridgemesh.testbed.sim.medium import RadioLink
 
 PARAMETERS = RadioParameters(frequency_count=8)
@@ -109,3 +111,15 @@ def test_channel_that_delays_every_frame_does_not_make_a_modem_seem_slow():
     for _ in range(60):
         mesh.transfer_payload("g0", "h1", timeout_s=10)
     assert not mesh["g0"].radio.cell_access.is_modem_slow
+
+
+def test_downward_packet_for_the_parent_does_not_travel_up_as_its_own():
+    """After a link has been reversed, the planner would take its own order for the parent's report."""
+    mesh = create_cell_mesh("g0-r1-r2", {"r1": "g0", "r2": "r1"}, {"g0": 1, "r1": 2, "r2": 3}, loss=0)
+    order = Packet(PacketKind.PLAN, UPLINK_ADDRESS, mesh["r1"].short_address, b"order")
+    start_index = len(mesh.frames)
+    assert mesh["r2"].radio._link.enqueue_hops([Hop(order, 0, False)], mesh["r2"].get_time_s())
+    mesh["r2"].schedule_timer()
+    mesh.advance_time(120)
+    hops = [hop for _, data in mesh.frames[start_index:] for hop in parse_frame(data).hops]
+    assert {(hop.packet, hop.is_upward) for hop in hops if hop.packet.payload == b"order"} == {(order, False)}

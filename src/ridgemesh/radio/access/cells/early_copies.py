@@ -31,7 +31,8 @@ def list_due_emergencies(station: Station, now_s: float) -> list[QueueEntry]:
 def send_early_copy(station: Station, entries: list[QueueEntry], frequency: int, now_s: float) -> bytes:
     """Send `entries`, which have one next hop, on `frequency`. The modem then returns to its own."""
     modem, home_frequency = station.modem, station.modem.frequency
-    selected, _ = fill_frame(station.list_candidates(entries, now_s), _COPY_BYTES_MAX)
+    candidates = station.list_link_candidates(entries, entries[0].next_hop, entries[0].is_upward, now_s)
+    selected, _ = fill_frame(candidates, _COPY_BYTES_MAX)
     for _, entry, _, _ in selected:
         station.link.queue.store_entry(
             entry._replace(attempt_count=entry.attempt_count + 1, sent_stamp=create_stamp(now_s))

@@ -198,7 +198,7 @@ class Poller:
         if measure_beacon_bytes(beacon) > free_bytes:
             beacon = None
         entries = station.link.list_sendable_entries(now_s)
-        candidates = station.list_candidates([e for e in entries if e.next_hop == child.address], now_s)
+        candidates = station.list_link_candidates(entries, child.address, False, now_s)
         selected, omitted = fill_frame(
             candidates, min(free_bytes - measure_beacon_bytes(beacon), child.limit_bytes)
         )

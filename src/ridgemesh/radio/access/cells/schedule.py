@@ -216,7 +216,7 @@ class RelaySchedule:
             and not self._children.has_child(entry.next_hop)
         ]
         if guests and not data:
-            candidates = station.list_candidates([e for e in entries if e.next_hop == guests[0]], now_s)
+            candidates = station.list_link_candidates(entries, guests[0], False, now_s)
             selected, _ = fill_frame(candidates, _GUEST_FRAME_BYTES)
             data = station.seal_frame(None, selected, None, now_s)
             station.link.record_attempts(

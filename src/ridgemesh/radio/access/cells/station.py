@@ -43,6 +43,13 @@ class Station:
     def list_candidates(self, entries: list[QueueEntry], now_s: float) -> list[Candidate]:
         return sorted(create_candidate(self.context, self.link, entry, now_s) for entry in entries)
 
+    def list_link_candidates(
+        self, entries: list[QueueEntry], next_hop: int, is_upward: bool, now_s: float
+    ) -> list[Candidate]:
+        """A frame states one direction, so a packet of the other would arrive with its addresses swapped."""
+        entries = [entry for entry in entries if entry.next_hop == next_hop and entry.is_upward == is_upward]
+        return self.list_candidates(entries, now_s)
+
     def list_sent_entries(self, next_hop: int) -> list[QueueEntry]:
         return [entry for entry in self.link.list_entries(EntryState.SENT) if entry.next_hop == next_hop]
 

@@ -217,10 +217,8 @@ class Visitor:
         beacon = station.router.create_beacon(now_s) if self.needs_beacon else None
         if measure_beacon_bytes(beacon) > poll.grant_bytes:
             beacon = None
-        entries = [
-            entry for entry in station.link.list_sendable_entries(now_s) if entry.next_hop == self.parent
-        ]
-        candidates = station.list_candidates(entries, now_s)
+        entries = station.link.list_sendable_entries(now_s)
+        candidates = station.list_link_candidates(entries, self.parent, True, now_s)
         # One emergency may exceed the grant, because the parent's carrier sense then holds its next poll.
         emergency_bytes = measure_bytes([item for item in candidates[:1] if item.entry.is_emergency])
         limit_bytes = max(poll.grant_bytes - measure_beacon_bytes(beacon), emergency_bytes)
