@@ -24,7 +24,7 @@ All seeds here were used for tuning. The overloads lasted 900 s. A crowd is cut 
 | Version | Five times: proofs an hour, 5008; 5012 | Crowd, late: 1101; 4201; 4202 | Trees at 15,000/h, late: 5006 and 5012, three runs each |
 | --- | --- | --- | --- |
 | Before | 1,400; 1,170 | 40; 49; 13% | 8.4% |
-| Only the order of the limits | 2,520; 2,240. Three of 30 SOS were not shown. | | The same traces, in one run each |
+| Only the order of the limits | 2,520; 2,240. At least three of 30 SOS were not shown. | | The same traces, in one run each |
 | Also one request, updates, and a second list of requests | 2,860; 2,510 | 21; 33; 11% | |
 | Also confirmed moves | | 24; 24; 4% | |
 | Also proofs before starved requests | 3,170; 2,770 | | |
@@ -40,7 +40,7 @@ It gained a tenth at five times the load, but made half as many messages late ag
 | Also rejected | Result |
 | --- | --- |
 | Stopping upward messages at 1,800 queued bytes instead of 2,600 | 45% late against 16% in one tree at 15,000/h, and no change in five |
-| Deferring coordinators' messages from 1,500 bytes, as in contention | One or two of them passed in 200 s. |
+| Deferring coordinators' messages from 1,500 bytes, as in contention | Usually under five of them passed in 200 s. |
 | The same from 2,400 bytes instead of 2,080 | 24 to 38 passed, but the goodput was a tenth lower. |
 | No overdue grants while the relay has a backlog | No effect in two districts, or on the recovery |
 
