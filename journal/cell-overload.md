@@ -62,3 +62,40 @@ It has no interference, so **frequencies are not the limit: two to ten radios ar
 | At 0.75 s and 0.5 s, about the packets' own airtime | 17.4 | 12.4 | 26.2 | 28.4 | 12.7 | 23.4 | 27.2 | 13.8 | 30.4 | 20.6 | 24.6 |
 
 On four of eleven seeds, no plan reaches 10,000/h with this protocol's costs. On seed 1101, one relay is the limit.
+
+The product had 73, 76 and 86% on time on seeds 7101, 7102 and 7104 at 89232eea, against 65, 70 and 88% at 63af4ea9. **The target of 99% is missed,** also where this bound allows it.
+In the traced crowds, most handhelds started in one gateway's cell, and its backlog of updates and announces took about 15 minutes to drain.
+
+## Unseen seeds
+
+These ran once each at 89232eea. Trees have a given plan, no walking and no other tree to move to. No run but one broke a promise.
+
+```sh
+python benchmarks/cell_trees.py --seeds 7101-7104 --alerts --duration 3670 --overload-duration 3670 --overload 5
+python benchmarks/cell_trees.py --seeds 7101-7102 --alerts --duration 3670 --overload-duration 3670 --overload 5 --crowd gateway --trees 3 --load 4000
+python benchmarks/cell_trees.py --seeds 7101-7104 --load 6000 --overload 10 --overload-duration 600 --duration 2170 --skip 1130
+python benchmarks/cell_trees.py --seeds 7101,7102,7104 --trees 0 --crowd area --load 10000 --warmup 1400 --duration 600
+python benchmarks/field.py cells-staging --seeds 7101,7102 --coordinators 2 --warmup 1200
+```
+
+| Case | 7101 | 7102 | 7103 | 7104 | Target |
+| --- | --- | --- | --- | --- | --- |
+| The busiest tree at twice 12,000/h for an hour: proofs an hour | 2,660 | 3,010 | 3,100 | 2,860 | The highest measured rate |
+| At five times | 2,280 | 2,220 | 1,520, and two reports against P5 | 2,090 | 90% of that: **missed**, with 49 to 86% |
+| The same before, at 63af4ea9 | 1,810 | 1,700 | | | |
+| SOS shown in 120 s, of 31, at twice; five times | 31; 31 | 31; 31 | 30; 25 | 28; 29 | 99%: **missed**, with 97% and 94% |
+| Three trees around a crowd of 300, at twice; five times 4,000/h | 4,220; 5,470 | 4,340; 5,550 | | | Met, but the peak between the two was not measured |
+| Their SOS, of 31 | 31; 31 | 30; 31 | | | 99%: 123 of 124 |
+| Late from ten minutes after ten minutes of 60,000/h, at 6,000/h | 36% | 14% | 13% | 19% | Two points more than the last row: **missed** |
+| The same after 24,000/h | 0.4% | 0.4% | 0% | 0% | Met |
+| The same without an overload | 0% | 0% | 0% | 1.2% | |
+| 400 boot at three gateways: the last check-in's proof | 744 s | 987 s | | | 1,800 s: met |
+| Their check-ins proven in 300 s | 80% | 38.5% | | | 95%: **missed**, and not traced |
+| Distant teams on time | 99.7% | 98.6% | | | 99%: missed on one |
+
+## What stands in the way
+
+- **Outsiders' retries.** An overload of 900 s hides them. In seed 7103 their fragments grew to 5,500 queued bytes, which kept the root full, and the tree fell from 3,000 to 700 proofs an hour. A full root grants 60 bytes, and the proof that would end the retries has 82.
+  With a grant of 90 bytes, and without outsiders' bytes in the root's limit, 7103 had 2,570 an hour and 30 SOS, and 7104 had 2,210 and 28. The two reports of a dropped bundle's proof remained, so they have another cause, which was not traced. The change came after the final measurements, and was not adopted.
+- **A root's own cell gets what its children leave.** With two or three children, that was one or two windows of about 4 s in a period, and 25 to 50 random access slots in 200 s. Late SOS were not traced.
+- **The backlog of an overload outlasts ten minutes.** Ten minutes of 60,000/h leave a tree about 1,000 messages, and it has 2,000 an hour to spare. New messages pass them only in a handheld's request: relays and coordinators serve in order, and overdue requests compete again after six minutes.

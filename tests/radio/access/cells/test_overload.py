@@ -102,3 +102,14 @@ def test_proofs_that_have_waited_long_precede_a_starved_request(monkeypatch):
     first = next(frame for frame in list_sent_frames(mesh, "g0", CellHeader, start_index) if frame.hops)
     assert len(first.hops) > 4 and not first.header.grants
     assert len(mesh["g0"].list_payloads()) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the proof exceeds the grant of a full root")
+def test_full_root_takes_the_proof_that_ends_the_retries_of_an_outsider(monkeypatch):
+    """Those retries keep the root full. journal/cell-overload.md has the trace."""
+    mesh = create_cell_mesh("g0-r1-h2", {"r1": "g0"}, {"g0": 1, "r1": 2}, loss=0)
+    monkeypatch.setattr(Station, "is_full", lambda station, _: not station.router.parent)
+    proof = Packet(PacketKind.OUTSIDER_PROOF, mesh["h2"].short_address, UPLINK_ADDRESS, bytes(76))
+    assert mesh["h2"].send_packet(proof)
+    mesh.advance_time(120)
+    assert proof in mesh["g0"].packets
