@@ -1,7 +1,7 @@
 # Independent check of 0.8.0
 
 A model that had written none of the product ran districts of real processes over the modelled radio, recorded their clients, and checked that record against the promises.
-It extends [the check of shifts](independent-check-final.md) by cells, dead zones, shared records, guests and revocations. That model also made the two fixes below, and nobody else has read them.
+It extends [the check of shifts](independent-check-final.md) by cells, dead zones, shared records, guests and revocations. That model also made the fixes below that name no other author. Only the one for P3 had a second reader.
 
 ```sh
 python benchmarks/client_check/run_all.py OUTPUT_DIRECTORY --seed 7450    # six districts, 25 minutes, about one core
@@ -72,11 +72,56 @@ One run used a copy of the product with four planted faults:
 | A text to the full address of a later member goes as to an outsider, if the sender lacks the certificate. It ends as `received`, and is not shared. | A handheld, and a coordinator 2 s after it started with an empty disk | Open: `full_address_of_a_later_member` |
 | A late position is listed beside an SOS with a newer fix, and so can be out of order among the other positions. The current position was right. | Coordinators that caught up, in three runs | Open: `newest_first_are_listed` |
 | Without an uplink, a coordinator confirms a change at once. Five requests with 50 orders, and one incident, were lost with such a disk. | Two runs | By design, and its status said so. The manual now does too. |
+| A restarted relay with a 13 dB link stayed out of its gateway's busy cell for the remaining 950 s, with an SOS behind it. None of its eight solicitations was received, since they are not aimed at an access window. | One run. In simulation, two of nine restarts missed a whole phase of solicitations. | Open: `busy_cell_that_it_has_found` |
+| Gateways in cells held up to 684 items, against P3's limit of 675. Their bytes were within the limits. The daemon kept each alert's text, which was 16 items, beside 9 for a new key and up to 11 that were transient. | Two runs | Fixed: it keeps hashes. The limit is unchanged. |
 | An expired guest was refused as "revoked". | | The error now names both causes. |
 
 ## Results
 
-The runs on the last commits are not complete.
+Each run was made once, on a machine that other jobs loaded. The faults are far denser than in the field, and the call-outs, briefings and bundles saturate these small districts even at the lowest load.
+The runs therefore test safety, and their delays and failures say nothing about capacity. "Proven / failed" omits messages whose sender's disk was later replaced, and counts those that were meant to fail.
+
+### The last round, at e69074d5
+
+**The command exited with 1.** The three runs on one frequency had no report. The three on eight had those below, of which the P5 reports are not explained.
+
+| Seed | Frequencies, modem, hubs | Messages/h | Faults | In cells | Proven / failed | Forwarded / carried / guests' | Confirmed writes |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 7460 | 1, default, 1 | 150 | 48 | | 41 / 53 | 5 / 1 / 11 | 109 |
+| 7461 | 1, default, 2 | 600 | 69 | | 76 / 131 | 3 / 4 / 13 | 119 |
+| 7462 | 1, plain, 1 | 150 | 71 | | 31 / 49 | 3 / 0 / 7 | 123 |
+| 7463 | 8, default, 1 | 500 | 36 | 79% | 179 / 41 | 13 / 4 / 26 | 130 |
+| 7464 | 8, default, 2 | 1,500 | 75 | 41% | 181 / 330 | 4 / 0 / 24 | 127 |
+| 7465 | 8, SX126x, 1 | 500 | 47 | 68% | 139 / 78 | 9 / 2 / 8 | 122 |
+
+All 3,767 proofs verified, counting each coordinator's copy. None of 80 messages of revoked devices was shown by a node that knew of the revocation, and all 713 admissions of current members survived 41 gateway restarts.
+A starting coordinator showed an SOS after a median of 7 s, and at most 43 s. All 60 SOS reached command, 17 of them after more than 120 s. The radio model fell up to 5.5 s behind real time.
+
+| Report | Assessment |
+| --- | --- |
+| 13 replies dropped against P5, by the testbed's checker, beside 1,369 forwarded: 8 for one forwarder in 7463, 2 in 7464 and 3 in 7465 | **Open and not diagnosed.** The checker also reports a reply that waits over 120 s without being listed in the status, so they may be delays. The seven earlier runs in cells in which it knew the guests had none. There is no test. |
+| In 7464, five proven messages to `command`, five orders and a voice line were at no coordinator. | The only coordinator on duty lost its disk, and all three gateways had theirs replaced between 137 s before and 6 s after that. This exceeds the promise of two disks. Which gateway held each entry was not traced. |
+| In 7463, a guest's proof arrived after the guest's last sample. | A false report: its disk has the message. The recorder now samples the handhelds again, which has not been run. |
+
+`plant_faults.py` crashed in that round on a malformed sample of its own, and was corrected. Commits after e69074d5 were not checked.
+
+### Earlier rounds
+
+Nineteen runs from 09668550 to 68e7a7d1, on seeds 7401 to 7427, had 1,155 faults, 4,990 accepted messages and 12,894 verified proofs. Eight were on one frequency. Of the eleven on eight, six were in cells for half of the time.
+They gave the findings above. With the final checker, their records have the silent carrier, and one difference between logs, because a message arrived during the last sample. The recorder now waits until the logs are stable.
+Four more runs were not assessed: three ended when the testbed's checker met a guest, which it did not know then, and one was stopped.
+
+The checker's first rules gave these false reports, and were corrected: an SOS's copies have several ids; a handheld reports its team more than once; positions have an order of their own; a coordinator proves its own notice to `command`; and a gateway rightly stops admitting a revoked handheld.
+
+The testbed's checker made two false reports of P5, and gained no exemption:
+
+| Report | What happened |
+| --- | --- |
+| Seed 7415 | A retry arrived 0.5 s after the same bytes had been transmitted and lost. The gateway transmitted them again after 124 s, and the checker had waited 120. |
+| A dense fault schedule, simulated by another model | A coordinator repeated a delivery after a pause of 200 s. Its first copy had been transmitted, but before the handheld's contact, so the checker had not recorded it. |
+
+An earlier history checker, which is not in the repository, ran three districts of 20 handhelds at 21a6437f on one frequency. It also covers full disks, resends, answers to call-outs and the command line.
+It needed larger disks and the three new pending reasons, and then reported no violation. In two runs it found expired orders that stayed pending at a standby coordinator, which is a known issue.
 
 ## The last changes to certificates
 

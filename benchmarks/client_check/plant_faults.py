@@ -170,7 +170,8 @@ def send_twice(record):
 @register_fault("addressed to")
 def leak_message(record):
     record.show_send(record.checker.sends[record.find_delivery()[2]["message_id"]])
-    record.entries[-1]["node"] = record.checker.header["silent_name"]
+    record.entries[-1] |= {"node": "carrier0", "custody": {"unconfirmed_emergencies": []}}
+    record.entries[-1]["disk"] = record.checker.last_disks["carrier0"]
 
 
 @register_fault("missing at a coordinator")

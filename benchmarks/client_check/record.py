@@ -370,6 +370,8 @@ class Workload:
         for name in self.list_running_names(*self.roles.values()):
             await self.clients.sample_node(name, self.roles[name])
         await self.sample_coordinators()
+        for name in self.list_running_names("handheld"):  # Each may have signed a proof meanwhile.
+            await self.clients.sample_node(name, "handheld")
         for name in self.list_names("gateway"):
             self.clients.write_entry("final_admissions", name, after=await self.read_admissions(name))
         self.clients.write_entry("end")
