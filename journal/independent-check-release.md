@@ -83,7 +83,7 @@ The runs therefore test safety, and their delays and failures say nothing about 
 
 ### The last round, at e69074d5
 
-**The command exited with 1.** The three runs on one frequency had no report. The three on eight had those below, of which the P5 reports are not explained.
+**The command exited with 1.** The three runs on one frequency had no report. The three on eight had those below, of which three reports of P5 are not explained.
 
 | Seed | Frequencies, modem, hubs | Messages/h | Faults | In cells | Proven / failed | Forwarded / carried / guests' | Confirmed writes |
 | --- | --- | --- | --- | --- | --- | --- | --- |
@@ -99,7 +99,7 @@ A starting coordinator showed an SOS after a median of 7 s, and at most 43 s. Al
 
 | Report | Assessment |
 | --- | --- |
-| 13 replies dropped against P5, by the testbed's checker, beside 1,369 forwarded: 8 for one forwarder in 7463, 2 in 7464 and 3 in 7465 | **Open and not diagnosed.** The checker also reports a reply that waits over 120 s without being listed in the status, so they may be delays. The seven earlier runs in cells in which it knew the guests had none. There is no test. |
+| 13 replies dropped against P5, by the testbed's checker, beside 1,369 forwarded: 8 for one forwarder in 7463, 2 in 7464 and 3 in 7465 | That checker does not know of revocations. All eight for the forwarder arrived when the revoked coordinator's own outbox showed a retry to it, and two were for a revoked handheld and an expired guest, so gateways were right to refuse them. **Three are open, with no test:** two in 7465, which may also be the revoked coordinator's, and one in 7464, from before the revocation. The command can therefore fail on an odd seed without a defect. |
 | In 7464, five proven messages to `command`, five orders and a voice line were at no coordinator. | The only coordinator on duty lost its disk, and all three gateways had theirs replaced between 137 s before and 6 s after that. This exceeds the promise of two disks. Which gateway held each entry was not traced. |
 | In 7463, a guest's proof arrived after the guest's last sample. | A false report: its disk has the message. The recorder now samples the handhelds again, which has not been run. |
 
