@@ -131,7 +131,8 @@ class Controller:
             match await anext(messages, None):
                 case [ShardMessageType.JOIN, _, digest] if digest != self._plan.digest:
                     connection.send_message(
-                        ShardMessageType.REFUSE, "its scenario, --shards, --breakdown or radio options differ"
+                        ShardMessageType.REFUSE,
+                        "its scenario, --shards, --breakdown or a radio option differs",
                     )
                 case [ShardMessageType.JOIN, index, _] if index in self._shards:
                     connection.send_message(ShardMessageType.REFUSE, "that shard has already joined")
