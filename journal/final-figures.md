@@ -39,7 +39,7 @@ The variants have 900 measured seconds, and no violation.
 | `--loss-block 64`, 8,500/h | 99.57 | 99.62 | 98.89 | 99.85 | 99.81 | 96.21 |
 | `--faults`, 10,000/h | 98.42 | 96.08 | 95.57 | 96.58 | 97.70 | 97.24 |
 
-The manual's `field.py` cases in cells are of the same commit, on seeds 7621 and 7622.
+The manual's `field.py` cases in cells are of the same commit, on seeds 7621 to 7623, in that order. The relay's death ran on 7622 alone.
 
 ### Where the time goes
 
