@@ -128,3 +128,15 @@ These are real processes at d6b62f8c and b3e1436c. Seven scripts ran at once. Th
 **Memory, the start and the map have become worse.** With 78e548cf's imports, one run of f96468ce on a busy machine had idle sizes of 56.9, 46.3, 49.5 and 59.4 MB. The filter may be slower too: its first rounds ran beside another benchmark at b3e1436c only. A time limit ended each run of that script during its third round.
 
 One wrong alarm: two coordinators first proved only 236 to 365 of 500 offered messages a second. With 12 processes for the load generator instead of one (`--shards 12`), and fewer other scripts, they proved 510, 498 and 504.
+
+## On real processes
+
+Commit 89ff6489 ran seed 5053 on 661 processes, twice at the same time on one loaded machine, with Python 3.14 and `--warmup 1200 --duration 1200 --drain 130`. The testbed was late for 0.07% of each run, and no promise broke.
+
+| Modem, load | Messages | On time: real, simulated | p50, p95, p99 on real processes | Simulated |
+| --- | --- | --- | --- | --- |
+| The model's, 12,000/h | 3,990 | 99.60%, 99.57% | 22, 65, 99 s | 22, 66, 98 s |
+| `sx126x`, 10,000/h | 3,295 | 99.94%, 99.91% | 17, 54, 82 s | 17, 53, 79 s |
+
+`sx126x` at 12,000/h was not repeated. At ebfc8101 on seed 5017, it had 87.3% on real processes against 93.4% simulated.
+The only later change to cells keeps [a packet's direction](bugs/packet-direction-in-cells.md). No figure of this entry was repeated with it.

@@ -336,3 +336,27 @@ The generator's busiest senders also grow with the region: 42 handhelds had 300 
 
 **Question.** With a coordinator's window scaled and the plan on standby ([region-limits](region-limits.md)), how many of 100,000 messages an hour are on time on real processes, on a seed that tuned nothing, and does the final code still survive the loss of a machine and a hub?
 The simulator has only four coordinators and infinitely fast hosts. The second run needed 18 cores and 160 GB for its nodes, so one machine cannot answer this. The cluster is that of the second run, for eight frequencies only.
+
+Commit 89ff6489 ran seed 5052 once. At 1,783 s, the active hub and a machine were destroyed. **It broke no promise, recovered, and missed its target.** The testbed was late for 1.5% of the run, which makes its timing invalid.
+
+| On time | Real processes | Simulated, four coordinators |
+| --- | --- | --- |
+| From 1,200 to 1,680 s; simulated, to 1,800 s | 87.1% of 13,158 | 93.1% |
+| From 1,800 to 2,100 s, with messages to destroyed nodes | 79.3% | |
+| From 2,100 to 2,400 s | 85.5% | |
+| Emergencies, over all 20 minutes | 222 of 233 | |
+
+The six points between the two were not traced. The real run's backlog was already 3,000 at 1,100 s, and then fell slowly. That commit could also [swap a packet's direction](bugs/packet-direction-in-cells.md); the record does not show whether it did.
+
+| Seconds, over the 20 minutes | p50 | p90 | Limit: p50, p90 |
+| --- | --- | --- | --- |
+| **Time to proof** | 35 | 299 | 3.3, 5.0 |
+| Outbox until the first transmission | 9.9 | 87 | 0 |
+| First hop | 0.7 | 4.2 | 0.6, 0.7 |
+| Relay hops | 12 | 46 | 0.7, 1.8 |
+| Backbone and save; the proof's return | 0.2; 0.2 | 0.6; 0.2 | 0.16 each |
+| The proof's relay hops | 12 | 28 | 0.9, 2.2 |
+| Its last hop | 4.3 | 17 | 0.9, 0.9 |
+
+Up to p90, messages spent 44% of their time waiting for a slot, 29% in queues, 11% being sent, 8% in a hop's retries and under 0.1% in hosts. The slowest 1% were unproven, and spent 71% of theirs unsent in an outbox.
+The surviving nodes took 17 cores, 11.5 of them for the coordinators. Each machine for nodes was over 40% idle, and the controller's lost a tenth of its time to other tenants.
