@@ -103,7 +103,14 @@ A starting coordinator showed an SOS after a median of 7 s, and at most 43 s. Al
 | In 7464, five proven messages to `command`, five orders and a voice line were at no coordinator. | The only coordinator on duty lost its disk, and all three gateways had theirs replaced between 137 s before and 6 s after that. This exceeds the promise of two disks. Which gateway held each entry was not traced. |
 | In 7463, a guest's proof arrived after the guest's last sample. | A false report: its disk has the message. The recorder now samples the handhelds again, which has not been run. |
 
-`plant_faults.py` crashed in that round on a malformed sample of its own, and was corrected. Commits after e69074d5 were not checked.
+`plant_faults.py` crashed in that round on a malformed sample of its own, and was corrected. 
+### Repeated after the last fix, at e97c73fb
+
+The same command ran with `--seed 7470`, started by a model that had written parts of the product. **It exited with 1.**
+The six districts had 345 faults. All 3,747 proofs verified, and the clients' record had no violation. Two runs had no delivery to a carried handheld, and in one, cells were not active.
+
+The testbed's checker made seven reports against P5, all on eight frequencies. One was for a revoked handheld. **Six were not traced.** Those replies arrived before any revocation, and four of them at one gateway within a second.
+`plant_faults.py` stopped, because its record had no delivered message of the kind that it corrupts. So this round did not show that the checks can fail.
 
 ### Earlier rounds
 

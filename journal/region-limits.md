@@ -17,6 +17,7 @@ It pointed at paging by relays. The report's late messages by name, and a log of
 | e8b68f97 | 80.9% | About 50% |
 | With the window | 84.5% | 87.5% |
 | Also with the earlier plan | 89.3% | 92.6% |
+| Also with the changes for overload and a packet's direction (dd70bbc3) | 91.5% | 93.3% |
 
 On seed 5052, which tuned nothing, 89ff6489 had 93.1%, also with [the changes for overload](cell-overload.md). On seed 5036, that commit met [another bug](bugs/packet-direction-in-cells.md), and its run was stopped.
 Districts of up to twelve gateways and 49 relays are unchanged by both.
